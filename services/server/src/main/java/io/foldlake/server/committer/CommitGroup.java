@@ -32,6 +32,7 @@ final class CommitGroup {
   private final String tableName;
   private final Snapshot base;
   private final Limits limits;
+  private final List<PendingCommit> commits;
   private final boolean areAlterationsBlocked;
   private final SortedMap<String, List<PendingCommit>> commitsByGateway = new TreeMap<>();
   private final Map<String, PendingCommit> lastCommitByWriter = new HashMap<>();
@@ -59,6 +60,8 @@ final class CommitGroup {
   /**
    * What restricts a group at one instant. A commit of at least {@code largeCommitBytes} is not
    * admitted.
+   *
+   * @param renameCount the table's rename count at which the names of the commits were checked
    */
   record Limits(
       BitSet delayedBuckets,
@@ -66,6 +69,7 @@ final class CommitGroup {
       long maxSizeBytes,
       long largeCommitBytes,
       RestoreGate restoreGate,
+      long renameCount,
       long nowNanos) {}
 
   CommitGroup(String tableName, Snapshot base, Limits limits, List<PendingCommit> pendingCommits) {
@@ -83,16 +87,17 @@ final class CommitGroup {
         sequenceCommit(commit, writerId);
       }
     }
+    commits = commitsByGateway.values().stream().flatMap(List::stream).toList();
   }
 
   /** Returns the commits in commit order; those of one gateway are consecutive. */
   List<PendingCommit> getCommits() {
-    return commitsByGateway.values().stream().flatMap(List::stream).toList();
+    return commits;
   }
 
   /** Returns what the group adds to the writer history. */
   List<WriterCommit> createWriterCommits() {
-    List<PendingCommit> commits = getCommits();
+
     List<WriterCommit> writerCommits = new ArrayList<>();
     long snapshotId = base.getSnapshotId() + 1;
     for (int index = 0; index < commits.size(); index++) {
@@ -132,6 +137,17 @@ final class CommitGroup {
   /** Returns the altered definition, if the only commit is an alteration. */
   @Nullable TableDefinition getNewDefinition() {
     return newDefinition;
+  }
+
+  long getCloseNanos() {
+    return limits.nowNanos();
+  }
+
+  /** Returns the rename count that the head update requires, if any commit names the table. */
+  @Nullable Long findRequiredRenameCount() {
+    return commits.stream().anyMatch(commit -> commit.findTableName() != null)
+        ? limits.renameCount()
+        : null;
   }
 
   BitSet getBuckets() {

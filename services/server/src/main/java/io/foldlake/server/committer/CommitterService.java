@@ -108,9 +108,7 @@ public final class CommitterService implements AutoCloseable {
         .getCommitter()
         .thenApply(committer -> {
           GatewaySession session =
-              new GatewaySession(context.scheduler(), committer, request.gatewayNodeId());
-          committer.suggestOwners(request.bucketOwners());
-          committer.addSession(session);
+              committer.openSession(request.gatewayNodeId(), request.bucketOwners());
           // A committer that stopped before this point has not closed the session.
           if (committer.isStopping()) {
             throw supervisor.createNotCommitterError(request.tableId());
@@ -154,7 +152,7 @@ public final class CommitterService implements AutoCloseable {
   private void removeSession(long sessionId) {
     OpenSession open = sessions.remove(sessionId);
     if (open != null) {
-      open.session().getCommitter().removeSession(open.session());
+      open.session().detachSession();
       open.table().releaseTable();
     }
   }

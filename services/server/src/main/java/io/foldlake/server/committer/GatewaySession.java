@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewaySession {
   private final Scheduler scheduler;
-  private final Committer committer;
+  private final GatewaySessions sessions;
+  private final CommitSequencer sequencer;
   private final String gatewayNodeId;
   private final List<CommitterProtocol.CommitOutcome> outcomes = new ArrayList<>();
 
@@ -39,9 +40,14 @@ final class GatewaySession {
       CompletableFuture<CommitterProtocol.PollResponse> response,
       Runnable cancelTimer) {}
 
-  GatewaySession(Scheduler scheduler, Committer committer, String gatewayNodeId) {
+  GatewaySession(
+      Scheduler scheduler,
+      GatewaySessions sessions,
+      CommitSequencer sequencer,
+      String gatewayNodeId) {
     this.scheduler = scheduler;
-    this.committer = committer;
+    this.sessions = sessions;
+    this.sequencer = sequencer;
     this.gatewayNodeId = gatewayNodeId;
     lastPollNanos = scheduler.getNanoTime();
   }
@@ -50,12 +56,9 @@ final class GatewaySession {
     return readerCount;
   }
 
-  String getGatewayNodeId() {
-    return gatewayNodeId;
-  }
-
-  Committer getCommitter() {
-    return committer;
+  /** Stops the reports of heads to a gateway that has left. */
+  void detachSession() {
+    sessions.removeSession(this);
   }
 
   /** Queues the commits, unless the request is a repetition. */
@@ -70,7 +73,8 @@ final class GatewaySession {
         CommitterProtocol.CommitOrigin origin = descriptor.origin();
         var commit =
             new PendingCommit(
-                this,
+                gatewayNodeId,
+                this::addOutcome,
                 descriptor,
                 origin == null ? null : recentCommits.get(origin.previousStageId()));
         recentCommits.put(descriptor.stageId(), commit);
@@ -79,7 +83,7 @@ final class GatewaySession {
       deliveredStageIds.forEach(recentCommits::remove);
       deliveredStageIds.clear();
     }
-    return new CommitterProtocol.SubmitResponse(committer.enqueueCommits(this, commits));
+    return new CommitterProtocol.SubmitResponse(sequencer.enqueueCommits(commits));
   }
 
   CompletableFuture<CommitterProtocol.PollResponse> pollOutcomes(
@@ -109,7 +113,7 @@ final class GatewaySession {
     return response;
   }
 
-  synchronized void addOutcome(CommitterProtocol.CommitOutcome outcome) {
+  private synchronized void addOutcome(CommitterProtocol.CommitOutcome outcome) {
     outcomes.add(outcome);
   }
 
@@ -126,7 +130,7 @@ final class GatewaySession {
     HeldPoll poll;
     synchronized (this) {
       poll = heldPoll;
-      Committer.PublishedHead head = committer.getPublishedHead();
+      GatewaySessions.PublishedHead head = sessions.getHead();
       if (poll == null
           || (outcomes.isEmpty()
               && !isClosed
@@ -142,7 +146,7 @@ final class GatewaySession {
 
   private synchronized CommitterProtocol.PollResponse buildResponse(
       CommitterProtocol.PollRequest request) {
-    Committer.PublishedHead head = committer.getPublishedHead();
+    GatewaySessions.PublishedHead head = sessions.getHead();
     return new CommitterProtocol.PollResponse(
         request.outcomeCount() == firstOutcomeNumber ? List.copyOf(outcomes) : List.of(),
         head.snapshotId(),

@@ -1,5 +1,6 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.ServerContext;
@@ -32,7 +33,7 @@ final class LargeCommit {
   private final TableState state;
   private final Snapshot firstBase;
   private final long preparationId;
-  private final CompletableFuture<List<Long>> lostStageIds;
+  private final CompletableFuture<PrepareOutcome> earlyOutcome;
   private volatile boolean isCancelled;
 
   /** Starts the background task, which takes over {@code assignment}. */
@@ -48,7 +49,7 @@ final class LargeCommit {
     this.state = state;
     firstBase = head.get();
     preparationId = context.scheduler().generateRandomLong();
-    lostStageIds = context.scheduler().submit(() -> runEarlyRounds(head));
+    earlyOutcome = context.scheduler().submit(() -> runEarlyRounds(head));
   }
 
   PendingCommit getCommit() {
@@ -67,7 +68,7 @@ final class LargeCommit {
 
   /** Returns whether the early rounds have ended, also by a failure. */
   boolean isReady() {
-    return lostStageIds.isDone();
+    return earlyOutcome.isDone();
   }
 
   void cancelPreparation() {
@@ -75,34 +76,43 @@ final class LargeCommit {
   }
 
   /** Runs the last round, or reports the failure of an earlier one. Requires {@link #isReady}. */
-  PrepareRound.Result finishPreparation(Snapshot base, BooleanSupplier isStopping) {
-    List<Long> lost = Futures.join(lostStageIds);
-    return lost.isEmpty()
-        ? runRound(base, true, isStopping)
-        : new PrepareRound.Result(List.of(), List.of(), lost, List.of(), null);
+  PrepareOutcome finishPreparation(Snapshot base, BooleanSupplier isStopping) {
+    PrepareOutcome outcome;
+    try {
+      outcome = Futures.join(earlyOutcome);
+    } catch (FoldlakeException e) {
+      return new PrepareOutcome.GroupFailed(e);
+    }
+    return isFinal(outcome) ? outcome : runRound(base, true, isStopping);
   }
 
-  private List<Long> runEarlyRounds(Supplier<Snapshot> head) {
+  /** A later round prepares again the buckets in which the commit has failed. */
+  private static boolean isFinal(PrepareOutcome outcome) {
+    return !(outcome instanceof PrepareOutcome.Prepared
+        || outcome instanceof PrepareOutcome.CommitsFailed);
+  }
+
+  private PrepareOutcome runEarlyRounds(Supplier<Snapshot> head) {
     for (int round = 0; round < MAX_EARLY_ROUND_COUNT; round++) {
       long startNanos = context.scheduler().getNanoTime();
       Snapshot base = head.get();
       if (isCancelled) {
         // Checked after the read of the head, which can have other columns than the cached chunks.
-        return List.of();
+        return PrepareOutcome.Prepared.EMPTY;
       }
-      List<Long> lost = runRound(base, false, () -> isCancelled).lostStageIds();
-      if (!lost.isEmpty()
+      PrepareOutcome outcome = runRound(base, false, () -> isCancelled);
+      if (isFinal(outcome)
           || head.get().getSnapshotId() == base.getSnapshotId()
           || context.scheduler().getNanoTime() - startNanos < SHORT_ROUND_NANOS) {
-        return lost;
+        return outcome;
       }
     }
-    return List.of();
+    return PrepareOutcome.Prepared.EMPTY;
   }
 
-  private PrepareRound.Result runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
+  private PrepareOutcome runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
     long startNanos = context.scheduler().getNanoTime();
-    PrepareRound.Result result =
+    PrepareOutcome result =
         new PrepareRound(
                 context,
                 assignment,

@@ -6,6 +6,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted commit. It gets exactly one outcome, from the committer's task. */
@@ -13,7 +14,8 @@ final class PendingCommit {
   private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_RESTART_COUNT = 2;
 
-  private final GatewaySession session;
+  private final String gatewayNodeId;
+  private final Consumer<CommitterProtocol.CommitOutcome> outcomeListener;
   private final CommitterProtocol.CommitDescriptor descriptor;
   private final BitSet buckets;
   private @Nullable Long delayedSinceNanos;
@@ -30,17 +32,19 @@ final class PendingCommit {
   private boolean hasStreamFailed;
 
   PendingCommit(
-      GatewaySession session,
+      String gatewayNodeId,
+      Consumer<CommitterProtocol.CommitOutcome> outcomeListener,
       CommitterProtocol.CommitDescriptor descriptor,
       @Nullable PendingCommit predecessor) {
     this.predecessor = predecessor;
-    this.session = session;
+    this.gatewayNodeId = gatewayNodeId;
+    this.outcomeListener = outcomeListener;
     this.descriptor = descriptor;
     buckets = BitSet.valueOf(descriptor.buckets());
   }
 
   String getGatewayNodeId() {
-    return session.getGatewayNodeId();
+    return gatewayNodeId;
   }
 
   CommitterProtocol.CommitDescriptor getDescriptor() {
@@ -163,7 +167,7 @@ final class PendingCommit {
       isResolved = true;
       hasStreamFailed = outcome.result() == null || followsFailure();
       predecessor = null;
-      session.addOutcome(outcome);
+      outcomeListener.accept(outcome);
     }
   }
 }

@@ -14,7 +14,6 @@ import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
-import io.foldlake.table.prepare.CommitRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -68,18 +67,6 @@ final class PrepareRound {
   /** The unanswered calls whose buckets were given to other workers. */
   private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
-  /** The combined results of the owners, or the commits that failed or whose rows are lost. */
-  record Result(
-      List<BucketDelta> buckets,
-      List<ChangelogFile> changelogFiles,
-      List<Long> lostStageIds,
-      List<OwnerProtocol.CommitFailure> failures,
-      @Nullable OwnerTimes slowestOwner) {
-    static final Result EMPTY = new Result(List.of(), List.of(), List.of(), List.of(), null);
-  }
-
-  record OwnerTimes(String nodeId, OwnerProtocol.StageTimes times) {}
-
   private static final class OwnerCall {
     final String nodeId;
     final BitSet buckets;
@@ -132,11 +119,16 @@ final class PrepareRound {
     samples = SizeEstimates.estimateSizes(commits, base.getBuckets().size());
   }
 
-  /**
-   * Prepares {@code buckets}, with all other buckets of their owners. Throws TEMPORARILY_REFUSED,
-   * BACKPRESSURE or {@link CommitRefusedException}.
-   */
-  Result prepareBuckets(BitSet buckets, BooleanSupplier isCancelled) {
+  /** Prepares {@code buckets}, with all other buckets of their owners. */
+  PrepareOutcome prepareBuckets(BitSet buckets, BooleanSupplier isCancelled) {
+    try {
+      return awaitOwners(buckets, isCancelled);
+    } catch (FoldlakeException e) {
+      return new PrepareOutcome.GroupFailed(e);
+    }
+  }
+
+  private PrepareOutcome awaitOwners(BitSet buckets, BooleanSupplier isCancelled) {
     assignment
         .getBucketsByOwner()
         .forEach((nodeId, ownedBuckets) -> {
@@ -180,13 +172,12 @@ final class PrepareRound {
               response.times(),
               response.fetchMicrosByGateway());
           if (!response.lostStageIds().isEmpty()) {
-            return new Result(List.of(), List.of(), response.lostStageIds(), List.of(), null);
+            return new PrepareOutcome.RowsLost(response.lostStageIds());
           }
 
           OwnerProtocol.Refusal refusal = response.refusal();
           if (refusal != null) {
-            throw new CommitRefusedException(
-                refusal.commitIndex(), refusal.code(), refusal.detail());
+            return new PrepareOutcome.CommitRefused(refusal);
           }
 
           finishedCalls.add(call);
@@ -203,7 +194,7 @@ final class PrepareRound {
             .flatMap(call -> Stream.ofNullable(call.response.resultNow().failure()))
             .toList();
     if (!failures.isEmpty()) {
-      return new Result(List.of(), List.of(), List.of(), failures, null);
+      return new PrepareOutcome.CommitsFailed(failures);
     }
     assignment.recordDelays(delays);
     chargeFailedOwners();
@@ -216,12 +207,12 @@ final class PrepareRound {
     deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
     changelogFiles.sort(Comparator.comparingInt(ChangelogFile::getFirstBucket));
     OwnerCall last = finishedCalls.isEmpty() ? null : finishedCalls.getLast();
-    return new Result(
+    return new PrepareOutcome.Prepared(
         deltas,
         changelogFiles,
-        List.of(),
-        List.of(),
-        last == null ? null : new OwnerTimes(last.nodeId, last.response.resultNow().times()));
+        last == null
+            ? null
+            : new PrepareOutcome.OwnerTimes(last.nodeId, last.response.resultNow().times()));
   }
 
   private boolean repeatAfterError(OwnerCall call, ErrorCode code) {

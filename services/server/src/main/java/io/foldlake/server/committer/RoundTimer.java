@@ -45,9 +45,9 @@ final class RoundTimer {
     stageStartNanos = closeNanos;
   }
 
-  void finishPrepare(PrepareRound.Result result) {
+  void finishPrepare(PrepareOutcome.Prepared result) {
     finishStage(Stage.CALL);
-    PrepareRound.OwnerTimes slowest = result.slowestOwner();
+    PrepareOutcome.OwnerTimes slowest = result.slowestOwner();
     if (slowest != null) {
       OwnerProtocol.StageTimes times = slowest.times();
       slowestOwner = slowest.nodeId();

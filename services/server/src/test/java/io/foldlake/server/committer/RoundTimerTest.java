@@ -22,8 +22,8 @@ class RoundTimerTest {
     var times = new StageTimes(1000 * stageMillis[1], 1000 * stageMillis[2], 1000 * stageMillis[3]);
     runRound(
         tableId,
-        new PrepareRound.Result(
-            List.of(), List.of(), List.of(), List.of(), new PrepareRound.OwnerTimes("n7", times)),
+        new PrepareOutcome.Prepared(
+            List.of(), List.of(), new PrepareOutcome.OwnerTimes("n7", times)),
         stageMillis[0] + stageMillis[1] + stageMillis[2] + stageMillis[3],
         stageMillis[4],
         stageMillis[5]);
@@ -31,7 +31,7 @@ class RoundTimerTest {
 
   private void runRound(
       String tableId,
-      PrepareRound.Result result,
+      PrepareOutcome.Prepared result,
       long prepareMillis,
       long manifestMillis,
       long headUpdateMillis) {
@@ -94,7 +94,7 @@ class RoundTimerTest {
 
   @Test
   void reportsARoundWithoutOwners() {
-    runRound("t", PrepareRound.Result.EMPTY, 0, 1500, 1);
+    runRound("t", PrepareOutcome.Prepared.EMPTY, 0, 1500, 1);
     RoundHistory.Round round = summarizeRounds("t").slowRounds().getFirst();
     assertThat(round.slowestOwner()).isEqualTo("none");
     assertThat(round.totalMicros()).isEqualTo(1_501_000);

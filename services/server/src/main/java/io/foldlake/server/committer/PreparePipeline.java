@@ -1,0 +1,170 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.rpc.Empty;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the owners prepare groups and large commits, and install their compactions. Only the
+ * committer's task changes it.
+ */
+final class PreparePipeline {
+  private static final long INSTALL_DELAY_NANOS = CommitQueue.GROUP_INTERVAL_NANOS * 3 / 2;
+
+  private final ServerContext context;
+  private final ServerCounters counters;
+  private final CommitterTerm term;
+  private final OwnerAssignment assignment;
+  private final CompactionTracker compactions;
+  private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
+  private final List<FullCompaction> fullCompactions = new ArrayList<>();
+  private volatile @Nullable LargeCommit largeCommit;
+
+  PreparePipeline(
+      ServerContext context,
+      ServerCounters counters,
+      CommitterTerm term,
+      OwnerAssignment assignment) {
+    this.context = context;
+    this.counters = counters;
+    this.term = term;
+    this.assignment = assignment;
+    compactions = new CompactionTracker(context, term::wakeCommitter);
+  }
+
+  /** Returns the completion of a merge of all buckets. Any task can call it. */
+  CompletableFuture<Empty> requestFullCompaction() {
+    CompletableFuture<Empty> completion = new CompletableFuture<>();
+    compactionRequests.add(completion);
+    term.wakeCommitter();
+    return completion;
+  }
+
+  /** Any task can call it. */
+  void recordFinishedCompaction(String ownerNodeId) {
+    compactions.recordFinishedCompaction(ownerNodeId);
+  }
+
+  void recordPublication(CommitGroup group) {
+    fullCompactions.forEach(request -> request.recordCommits(group.getBuckets()));
+  }
+
+  boolean hasFullCompactions() {
+    return !fullCompactions.isEmpty();
+  }
+
+  boolean areCompactionsSettled() {
+    return fullCompactions.isEmpty() && compactions.isSettled();
+  }
+
+  /** Lets the owners plan the compactions of {@code head}. */
+  void sendAssignments(Snapshot head) {
+    for (var request = compactionRequests.poll();
+        request != null;
+        request = compactionRequests.poll()) {
+      fullCompactions.add(new FullCompaction(head, request));
+    }
+    fullCompactions.removeIf(request -> request.completeIfDone(head));
+    compactions.sendAssignments(
+        term.getLatestState(),
+        head,
+        assignment.getBucketsByOwner(),
+        FullCompaction.collectRemainingBuckets(fullCompactions));
+  }
+
+  /** Returns the time until finished compactions get a snapshot, or {@code Long.MAX_VALUE}. */
+  long getNanosUntilInstallation(long nanosSinceClose) {
+    if (!compactions.hasFinishedCompactions()) {
+      return Long.MAX_VALUE;
+    }
+    // While commits keep coming, their snapshots install the compactions.
+    return fullCompactions.isEmpty() ? INSTALL_DELAY_NANOS - nanosSinceClose : 0;
+  }
+
+  /** Returns the least epoch of unfinished work, above which the orphan floor would waste it. */
+  long getMinimumEpoch() {
+    return Math.min(compactions.getMinimumEpoch(), getLargeCommitValue(LargeCommit::getEpoch));
+  }
+
+  /** Returns the earliest snapshot that an owner still reads, or {@code Long.MAX_VALUE}. */
+  long getEarliestBaseSnapshotId() {
+    return getLargeCommitValue(LargeCommit::getBaseSnapshotId);
+  }
+
+  private long getLargeCommitValue(ToLongFunction<LargeCommit> getter) {
+    LargeCommit current = largeCommit;
+    return current == null ? Long.MAX_VALUE : getter.applyAsLong(current);
+  }
+
+  @Nullable LargeCommit getLargeCommit() {
+    return largeCommit;
+  }
+
+  /** Starts to prepare {@code commit}, unless another large commit still lacks its outcome. */
+  void startLargeCommit(
+      Snapshot head, @Nullable PendingCommit commit, Supplier<Snapshot> headLoader) {
+    LargeCommit current = largeCommit;
+    if (current != null && current.getCommit().isResolved()) {
+      endLargeCommit();
+    }
+    if (commit != null && largeCommit == null) {
+      largeCommit =
+          new LargeCommit(
+              context,
+              commit,
+              assignment.copyForCommit(head, commit.getDescriptor().sizeBytes()),
+              term.getLatestState(),
+              headLoader);
+    }
+  }
+
+  /** Discards the early chunks, which have the columns from before an alteration. */
+  void restartLargeCommit() {
+    LargeCommit current = largeCommit;
+    if (current != null) {
+      current.getCommit().recordRestart();
+      endLargeCommit();
+    }
+  }
+
+  void endLargeCommit() {
+    LargeCommit current = largeCommit;
+    if (current != null) {
+      current.cancelPreparation();
+      largeCommit = null;
+    }
+  }
+
+  /** Applies {@code group} and the finished compactions to {@code head}. Blocks. */
+  PrepareOutcome prepareGroup(Snapshot head, CommitGroup group) {
+    BitSet buckets = (BitSet) group.getBuckets().clone();
+    compactions
+        .takeFinishedOwners()
+        .forEach(nodeId ->
+            buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
+    if (buckets.isEmpty()) {
+      return PrepareOutcome.Prepared.EMPTY;
+    }
+    long startNanos = context.scheduler().getNanoTime();
+    PrepareOutcome outcome =
+        new PrepareRound(context, assignment, term.getLatestState(), head, group.getCommits(), null)
+            .prepareBuckets(buckets, term::isStopping);
+    if (!(outcome instanceof PrepareOutcome.GroupFailed
+        || outcome instanceof PrepareOutcome.CommitRefused)) {
+      long prepareNanos = context.scheduler().getNanoTime() - startNanos;
+      assignment.recordPrepareTime(prepareNanos);
+      counters.addCount("prepare_us", prepareNanos / 1000);
+    }
+    return outcome;
+  }
+}
