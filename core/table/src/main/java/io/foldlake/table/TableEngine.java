@@ -33,7 +33,6 @@ import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
 import io.foldlake.table.prepare.LastWriteEarlyChunk;
-import io.foldlake.table.prepare.MergedChunkPreparer;
 import io.foldlake.table.prepare.MergedEarlyChunk;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
@@ -179,17 +178,12 @@ public final class TableEngine {
     }
     TableDefinition definition = internDefinition(base.definition());
     SortedChanges incoming = sortChanges(definition, rows);
+    Map<Integer, WriteMode> writeModes = new HashMap<>();
+    rows.forEach(batch -> writeModes.putAll(batch.writeModes()));
     try {
-      if (definition.options().merge().rule() != MergeOptions.Rule.LAST_WRITE) {
-        Map<Integer, WriteMode> writeModes = new HashMap<>();
-        rows.forEach(batch -> writeModes.putAll(batch.writeModes()));
-        return new Chunk(
-            new MergedChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
-                .prepareChunk(base.snapshotId(), writeModes));
-      }
       return new Chunk(
           new ChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
-              .prepareChunk(base.snapshotId()));
+              .prepareChunk(base.snapshotId(), writeModes));
     } catch (KeyFailureException e) {
       throw new CommitFailureException(e, incoming);
     }

@@ -125,30 +125,6 @@ final class ChangeResolver {
     return newRows[key];
   }
 
-  /**
-   * Appends the new rows of the resolved keys {@code [fromKey, toKey)}, whose writes are {@code
-   * source}, to the {@code firstIndex} selected ones; returns the total.
-   */
-  int selectNewRows(
-      ChangeBatch source,
-      int fromKey,
-      int toKey,
-      int[] selectedRows,
-      int firstIndex,
-      BitSet tombstones) {
-    BitSet deletes = source.deletes();
-    int rowCount = firstIndex;
-    for (int key = fromKey; key < toKey; key++) {
-      if (newRows[key] != UNCHANGED) {
-        if (deletes.get(newRows[key])) {
-          tombstones.set(rowCount);
-        }
-        selectedRows[rowCount++] = newRows[key];
-      }
-    }
-    return rowCount;
-  }
-
   /** Describes the new {@code slices} of a bucket; {@code tombstones} index their concatenation. */
   ChunkOutput.BucketChange describeChange(
       BucketState base, List<SliceMatches> oldRows, List<Slice> slices, BitSet tombstones) {

@@ -2,7 +2,6 @@ package io.foldlake.table.prepare;
 
 import static java.util.Objects.requireNonNull;
 
-import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.UploadQueue;
@@ -11,9 +10,6 @@ import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
-import io.foldlake.table.read.KeySearch;
-import io.foldlake.table.read.SliceMatches;
-import io.foldlake.table.read.SortedKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -101,31 +97,11 @@ public final class LastWriteEarlyChunk implements EarlyChunk {
 
   /** Writes the changes of {@code resolvedKeys}, whose new rows are {@code incoming}. */
   private void resolveKeys(BitSet resolvedKeys, SortedChanges incoming, long epoch) {
-    SortedKeys keys = incoming.keys();
-    List<List<SliceMatches>> bucketMatches =
-        KeySearch.findRows(
-            store, definition.schema(), keys, bucket -> requireNonNull(baseStates.get(bucket)));
-    ChangelogPart changelog =
-        new ChangelogPart(
-            store, definition.schema(), ChangelogWriter.UNKNOWN_SNAPSHOT_ID, epoch, incoming, 0);
-    changelog.resolveKeys(
-        keys.getKeyCount(),
-        bucketMatches.stream().flatMap(List::stream).toList(),
-        new ChangeResolver(incoming, false)::resolveKeys);
-    changelog.flushFile();
-    int[] keyIndexes = resolvedKeys.stream().toArray();
-    BitSet keysWithOldRow = new BitSet();
-    for (int bucketIndex = 0; bucketIndex < bucketMatches.size(); bucketIndex++) {
-      for (SliceMatches matches : bucketMatches.get(bucketIndex)) {
-        oldRows.add(OldRows.convertMatches(keys.getBucket(bucketIndex), matches, keyIndexes));
-        oldRows.getLast().keyIndexes().forEach((int key) -> keysWithOldRow.set(key));
-      }
-    }
-    BitSet keysWithNewRow = (BitSet) resolvedKeys.clone();
-    keysWithNewRow.andNot(newRows.deletes());
-    resolutions.add(
-        new EarlyChanges(resolvedKeys, keysWithOldRow, keysWithNewRow, changelog.getFiles()));
-    changelog.getUploads().awaitUploads();
+    ChunkPreparer.EarlyResolution resolution =
+        new ChunkPreparer(store, definition, epoch, baseStates, incoming)
+            .resolveEarly(resolvedKeys, newRows.deletes());
+    oldRows.addAll(resolution.oldRows());
+    resolutions.add(resolution.changes());
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.positions.DeletedPositions;
-import io.foldlake.table.read.SliceMatches;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -137,47 +135,21 @@ public final class MergedEarlyChunk implements EarlyChunk {
 
   /** Merges {@code keys}, whose rows are {@code incoming}, with the base. */
   private void addRun(BitSet keys, SortedChanges incoming, long epoch) {
-    int[] keyIndexes = keys.stream().toArray();
     // A search by key takes the newest run's row, so a deleted position alone cannot withdraw it.
     BitSet requiredKeys = new BitSet();
-    for (Run run : runs) {
-      IntStream.range(0, keyIndexes.length)
-          .filter(key -> run.writtenKeys().get(keyIndexes[key]))
-          .forEach(requiredKeys::set);
-    }
-    MergedChunkPreparer.EarlyOutput merged =
-        new MergedChunkPreparer(store, definition, epoch, baseStates, incoming)
-            .prepareEarlyChunk(input.mode(), requiredKeys);
-    BitSet keysWithBeforeImage = new BitSet();
-    int[] buckets = incoming.keys().buckets();
-    for (SliceMatches matches : merged.oldRows()) {
-      oldRows.add(OldRows.convertMatches(buckets[matches.keyIndexes()[0]], matches, keyIndexes));
-      oldRows.getLast().keyIndexes().forEach((int key) -> keysWithBeforeImage.set(key));
-    }
-    for (SliceMatches matches : merged.oldTombstones()) {
-      oldTombstones.add(
-          OldRows.convertMatches(buckets[matches.keyIndexes()[0]], matches, keyIndexes));
-    }
-    BitSet changedKeys = mapKeys(merged.changedKeys(), keyIndexes);
-    BitSet tombstoneKeys = mapKeys(merged.tombstoneKeys(), keyIndexes);
-    keysWithBeforeImage.and(changedKeys);
-    BitSet keysWithAfterImage = (BitSet) changedKeys.clone();
-    keysWithAfterImage.andNot(tombstoneKeys);
-    BitSet writtenKeys = mapKeys(requiredKeys, keyIndexes);
-    writtenKeys.or(changedKeys);
+    runs.forEach(run -> requiredKeys.or(run.writtenKeys()));
+    requiredKeys.and(keys);
+    ChunkPreparer.EarlyRun merged =
+        new ChunkPreparer(store, definition, epoch, baseStates, incoming)
+            .mergeEarly(keys, requiredKeys, input.mode());
+    oldRows.addAll(merged.resolution().oldRows());
+    oldTombstones.addAll(merged.resolution().oldTombstones());
     runs.add(
         new Run(
-            new EarlyChanges(
-                keys, keysWithBeforeImage, keysWithAfterImage, merged.changelogFiles()),
-            writtenKeys,
-            tombstoneKeys,
+            merged.resolution().changes(),
+            merged.writtenKeys(),
+            merged.tombstoneKeys(),
             merged.slicesByBucket()));
-  }
-
-  private static BitSet mapKeys(BitSet keys, int[] keyIndexes) {
-    BitSet mappedKeys = new BitSet();
-    keys.stream().forEach(key -> mappedKeys.set(keyIndexes[key]));
-    return mappedKeys;
   }
 
   /** Gives each run the positions that it would have if the runs were consecutive snapshots. */

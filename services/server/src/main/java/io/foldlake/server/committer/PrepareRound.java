@@ -12,7 +12,6 @@ import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
-import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -357,20 +356,13 @@ final class PrepareRound {
             stageGroups.selectGroups(buckets),
             samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
             largeCommit);
-    boolean isMergedRound =
-        largeCommit != null
-            && base.getDefinition().options().merge().rule() != MergeOptions.Rule.LAST_WRITE;
     OwnerCall call =
         new OwnerCall(
             nodeId,
             buckets,
             requestId,
             reassignmentCount,
-            context.callNode(
-                nodeId,
-                isMergedRound ? OwnerProtocol.PREPARE_MERGED_ROUND : OwnerProtocol.PREPARE,
-                request,
-                PREPARE_TIMEOUT),
+            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
             new GracePeriod(
                 request.computeSizeBytes(),
                 isLargeOwner(buckets) ? LARGE_OWNER_GRACE : Duration.ZERO));

@@ -60,7 +60,7 @@ public final class OwnerService {
     mergeBudget = new PendingMergeBudget(settings.getMetadataBytes() / 2);
     Transport transport = context.transport();
     transport.register(OwnerProtocol.PREPARE, this::prepareBuckets);
-    transport.register(OwnerProtocol.PREPARE_MERGED_ROUND, this::prepareBuckets);
+
     transport.registerAsync(
         OwnerProtocol.PROBE,
         request ->

@@ -20,13 +20,6 @@ public final class OwnerProtocol {
   public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE =
       new RpcMethod<>("owner.prepare", PrepareRequest.class, PrepareResponse.class);
 
-  /**
-   * {@link #PREPARE} for the rounds of a large commit under a merge rule other than last write. An
-   * owner that lacks this method would apply such a round as last write.
-   */
-  public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE_MERGED_ROUND =
-      new RpcMethod<>("owner.prepareMergedRound", PrepareRequest.class, PrepareResponse.class);
-
   public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>("owner.probe", ProbeRequest.class, ProbeResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<AssignRequest, AssignResponse> ASSIGN =

@@ -10,7 +10,6 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
-import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,21 +198,6 @@ class MergeRuleScenarioTest {
                   commitAroundSteps(
                       scenario, 5, () -> scenario.commitRows(put(1, "a", Long.MAX_VALUE))));
           assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
-        });
-  }
-
-  @Test
-  void sendsMergedRoundsByAMethodThatEarlierOwnersLack() {
-    runScenario(
-        Rule.AGGREGATION,
-        scenario -> {
-          scenario.growToTwoOwners();
-          SimulatedNetwork network = scenario.cluster.getNetwork();
-
-          commitAroundSteps(scenario, 5, () -> {});
-
-          assertThat(network.getTraffic(OwnerProtocol.PREPARE_MERGED_ROUND.name()).requestCount)
-              .isPositive();
         });
   }
 
