@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -121,11 +122,16 @@ final class StoredCluster implements AutoCloseable {
   }
 
   private static List<String> formatRows(VectorSchemaRoot batch) {
+    return readRows(batch).stream().map(Object::toString).toList();
+  }
+
+  /** Returns JSON values by column name. */
+  static List<Map<String, Object>> readRows(VectorSchemaRoot batch) {
     return IntStream.range(0, batch.getRowCount())
-        .mapToObj(index -> {
+        .<Map<String, Object>>mapToObj(index -> {
           var row = new TreeMap<>(ArrowValues.readRow(batch, index));
           row.replaceAll((_, value) -> ArrowValues.convertToJson(value));
-          return row.toString();
+          return row;
         })
         .toList();
   }

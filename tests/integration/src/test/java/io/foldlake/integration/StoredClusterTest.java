@@ -2,6 +2,11 @@ package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.CommitResult;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import java.io.IOException;
@@ -9,8 +14,17 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Opens the clusters that {@link StoredClusterWriter} stored, one for each format version. */
 @Timeout(300)
 class StoredClusterTest {
+  /** Above every stored version. */
+  private static final int NEW_COUNT = 1000;
+
   @TempDir Path directory;
 
   static List<Path> listFixtures() throws IOException {
@@ -91,6 +108,80 @@ class StoredClusterTest {
             .isEqualTo("line 70");
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void continuesItsWritersAndChangelogs(Path fixture) throws Exception {
+    extractFixture(fixture);
+    try (var cluster = new StoredCluster(directory)) {
+      for (var summary : cluster.client.listTables()) {
+        checkNextCommit(cluster, cluster.client.openTable(summary.table()));
+      }
+    }
+  }
+
+  /** Deletes a stored key and updates another, then folds the stored and the new changes. */
+  private static void checkNextCommit(StoredCluster cluster, Table table) {
+    long lastSnapshotId = table.getTaggedSnapshotId(StoredCluster.LAST_TAG);
+    List<Map<String, Object>> expectedRows = new ArrayList<>(foldChangelog(table, lastSnapshotId));
+    Map<String, Object> deletedRow = expectedRows.removeFirst();
+    Map<String, Object> updatedRow = expectedRows.getLast();
+    List<Field> fields = new ArrayList<>(table.getSchema().getFields());
+    fields.add(Field.notNullable("_op", ArrowType.Utf8.INSTANCE));
+    Map<String, Object> update = createChange(updatedRow, "U");
+    List<List<Object>> rows =
+        Stream.of(createChange(deletedRow, "D"), update)
+            .map(change -> fields.stream().map(field -> change.get(field.getName())).toList())
+            .toList();
+    switch (table.getName()) {
+      case "first" -> {}
+      case "summed" ->
+          updatedRow.put("count", ((Number) updatedRow.get("count")).intValue() + NEW_COUNT);
+      default -> updatedRow.replaceAll((column, _) -> update.get(column));
+    }
+
+    long storedSequence = table.getWriterSequence(StoredCluster.WRITER_ID);
+    try (TableWriter writer = table.openWriter(StoredCluster.WRITER_ID);
+        VectorSchemaRoot batch =
+            ArrowValues.createBatch(new Schema(fields), rows, cluster.client.getAllocator())) {
+      CommitResult result = writer.commitRows(batch, "next");
+      assertThat(result.sequence()).isEqualTo(storedSequence + 1);
+      assertThat(StoredCluster.scanRows(table, result.snapshotId()))
+          .isEqualTo(formatRows(expectedRows));
+      assertThat(formatRows(foldChangelog(table, result.snapshotId())))
+          .isEqualTo(formatRows(expectedRows));
+    }
+  }
+
+  private static Map<String, Object> createChange(Map<String, Object> row, String operation) {
+    return Map.of(
+        "id", row.get("id"), "region", row.get("region"), "count", NEW_COUNT, "_op", operation);
+  }
+
+  private static List<String> formatRows(Collection<Map<String, Object>> rows) {
+    return rows.stream().map(Object::toString).sorted().toList();
+  }
+
+  /** Also asserts that each before-image is a row of the fold. */
+  private static Set<Map<String, Object>> foldChangelog(Table table, long endSnapshotId) {
+    Set<Map<String, Object>> rows = new LinkedHashSet<>();
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0)
+                .withEndSnapshotId(endSnapshotId)
+                .withSchemaSnapshotId(endSnapshotId))) {
+      for (ChangelogBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        for (Map<String, Object> row : StoredCluster.readRows(batch.rows())) {
+          boolean isAdded = row.get("_kind").toString().startsWith("+");
+          row.keySet().removeIf(column -> column.startsWith("_"));
+          assertThat(isAdded ? rows.add(row) : rows.remove(row))
+              .as("change of row=%s", row)
+              .isTrue();
+        }
+      }
+    }
+    return rows;
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,13 +31,28 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Stores a cluster of this build for {@link StoredClusterTest}. Run it once for each new format
- * version, with {@code -Dtest=StoredClusterWriter -Dfixture=NAME}; it never replaces a fixture.
+ * version and release, with {@code -Dtest=StoredClusterWriter -Dfixture=NAME}; it never replaces a
+ * fixture.
  */
 class StoredClusterWriter {
   private static final String SCHEMA =
       "id:int64,region:string,flag:bool,tiny:int8,small:int16,count:int32,ratio:float,weight:double,"
           + "charge:decimal128(12,2),total:decimal128(30,4),payload:binary,day:date32,time:timestamp[us, tz=UTC],"
           + "opening:time,token:uuid,stops:list<struct<city: string, fees: map<int8, decimal(30, 1)>>>";
+
+  private static final String BULK_SCHEMA = "id:int64,region:string,count:int32";
+
+  /** Gives a data file and a changelog file of several blocks. */
+  private static final int BULK_ROW_COUNT = 70_000;
+
+  private static final Map<String, List<String>> OPTIONS_BY_TABLE =
+      Map.of(
+          "plain", List.of(),
+          "versioned", List.of("merge_rule=version", "version_column=count"),
+          "partial", List.of("merge_rule=partial_update"),
+          "first", List.of("merge_rule=first_row"),
+          "summed",
+              List.of("merge_rule=aggregation", "aggregate.count=sum", "aggregate.weight=max"));
 
   /** Above the number of log entries after which a coordinator takes a snapshot. */
   private static final int CONSUMER_UPDATE_COUNT = 21_000;
@@ -47,47 +63,40 @@ class StoredClusterWriter {
   @Test
   void writeFixture() throws Exception {
     Path content = Files.createDirectory(directory.resolve("content"));
-    try (var commands = new ProcessCluster(directory);
-        var cluster = new StoredCluster(content)) {
-      String endpoint = "--endpoint=" + cluster.getEndpoint();
-      for (String tableName : List.of("plain", "versioned")) {
-        List<String> arguments =
-            new ArrayList<>(
-                List.of(
-                    "table",
-                    "create",
-                    tableName,
-                    "--columns=" + SCHEMA,
-                    "--primary-key=id,region",
-                    "--bucket-count=3",
-                    endpoint));
-        Stream.of(
-                "snapshot_retention", "changelog_retention", "consumer_max_lag", "writer_retention")
-            .forEach(option -> arguments.add("--option=" + option + "=36500d"));
-        if (tableName.equals("versioned")) {
-          arguments.addAll(List.of("--option=merge_rule=version", "--option=version_column=count"));
+    Path coordinator = content.resolve("n0/coordinator");
+    Path oldCoordinator = directory.resolve("old-coordinator");
+    try (var commands = new ProcessCluster(directory)) {
+      try (var cluster = new StoredCluster(content)) {
+        for (var entry : new TreeMap<>(OPTIONS_BY_TABLE).entrySet()) {
+          fillTable(
+              cluster, createTable(commands, cluster, entry.getKey(), SCHEMA, 3, entry.getValue()));
         }
-        commands.runCommand(arguments.toArray(String[]::new));
-        fillTable(cluster, cluster.client.openTable(tableName));
       }
-      Table table = cluster.client.openTable("plain");
-      IntStream.range(0, CONSUMER_UPDATE_COUNT)
-          .parallel()
-          .forEach(_ -> table.setConsumer("billing", 3));
-      table.renameTable("renamed").renameTable("plain");
-      table.openFollower(FollowRequest.startAt("follower", null)).close();
-      commands.runCommand(
-          "backup", "create", "plain", "early", content.resolve("backup").toString(), endpoint);
-      commands.runCommand(
-          "backup",
-          "create",
-          "versioned",
-          StoredCluster.LAST_TAG,
-          content.resolve(StoredCluster.VERSIONED_BACKUP).toString(),
-          endpoint);
-      Files.write(content.resolve(StoredCluster.CONTENT_FILE), cluster.describeContent());
-      // Within 10 s, one whole catalog copy replaces those of the consumer updates.
-      Thread.sleep(12_000);
+      // A recovery stores its markers, and raises the terms.
+      org.assertj.core.util.Files.delete(coordinator.toFile());
+      try (var cluster = new StoredCluster(content)) {
+        cluster.client.recoverTables(false, false);
+        changeCatalog(cluster.client.openTable("plain"));
+        // Within 10 s, one whole catalog copy replaces those of the consumer updates.
+        Thread.sleep(12_000);
+      }
+      StoredClusterTest.copyFiles(coordinator, oldCoordinator);
+      try (var cluster = new StoredCluster(content)) {
+        fillBulkTable(cluster, createTable(commands, cluster, "bulk", BULK_SCHEMA, 1, List.of()));
+        createTable(commands, cluster, "dropped", BULK_SCHEMA, 1, List.of()).dropTable();
+      }
+      // The catalog check writes its restoring commands into the log, after the last snapshot.
+      org.assertj.core.util.Files.delete(coordinator.toFile());
+      Files.move(oldCoordinator, coordinator);
+      try (var cluster = new StoredCluster(content)) {
+        createBackups(commands, cluster, content);
+        Table table = cluster.client.openTable("plain");
+        table.setConsumer("audit", 60);
+        try (TableWriter writer = table.openWriter("late")) {
+          writer.commitPosition("line 1");
+        }
+        Files.write(content.resolve(StoredCluster.CONTENT_FILE), cluster.describeContent());
+      }
     }
     Path archive = StoredCluster.FIXTURE_DIRECTORY.resolve(System.getProperty("fixture") + ".zip");
     Files.createDirectories(archive.getParent());
@@ -96,6 +105,72 @@ class StoredClusterWriter {
       StoredClusterTest.copyFiles(content, zip.getPath("/"));
     }
     Files.move(directory.resolve("new.zip"), archive);
+  }
+
+  private static Table createTable(
+      ProcessCluster commands,
+      StoredCluster cluster,
+      String tableName,
+      String schema,
+      int bucketCount,
+      List<String> options) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "table",
+                "create",
+                tableName,
+                "--columns=" + schema,
+                "--primary-key=id,region",
+                "--bucket-count=" + bucketCount,
+                "--endpoint=" + cluster.getEndpoint()));
+    Stream.of("snapshot_retention", "changelog_retention", "consumer_max_lag", "writer_retention")
+        .forEach(option -> arguments.add("--option=" + option + "=36500d"));
+    options.forEach(option -> arguments.add("--option=" + option));
+    commands.runCommand(arguments.toArray(String[]::new));
+    return cluster.client.openTable(tableName);
+  }
+
+  private static void changeCatalog(Table table) {
+    table.restoreTable(table.getTaggedSnapshotId("early"));
+    table.restoreTable(table.getTaggedSnapshotId(StoredCluster.LAST_TAG));
+    table.createTag("deleted", 5);
+    table.deleteTag("deleted");
+    table.pinSnapshot("export", 7);
+    table.renameTable("renamed").renameTable("plain");
+    table.openFollower(FollowRequest.startAt("follower", null)).close();
+    IntStream.range(0, CONSUMER_UPDATE_COUNT)
+        .parallel()
+        .forEach(_ -> table.setConsumer("billing", 3));
+  }
+
+  private static void createBackups(ProcessCluster commands, StoredCluster cluster, Path content) {
+    String endpoint = "--endpoint=" + cluster.getEndpoint();
+    commands.runCommand(
+        "backup", "create", "plain", "early", content.resolve("backup").toString(), endpoint);
+    commands.runCommand(
+        "backup",
+        "create",
+        "versioned",
+        StoredCluster.LAST_TAG,
+        content.resolve(StoredCluster.VERSIONED_BACKUP).toString(),
+        endpoint);
+  }
+
+  private static void fillBulkTable(StoredCluster cluster, Table table) {
+    try (TableWriter writer = table.openWriter(StoredCluster.WRITER_ID)) {
+      for (String tag : List.of("early", StoredCluster.LAST_TAG)) {
+        int keyStep = tag.equals("early") ? 1 : 7;
+        List<List<Object>> rows =
+            IntStream.range(0, BULK_ROW_COUNT / keyStep)
+                .mapToObj(index -> List.<Object>of(index * keyStep, "north", keyStep))
+                .toList();
+        try (VectorSchemaRoot batch =
+            ArrowValues.createBatch(table.getSchema(), rows, cluster.client.getAllocator())) {
+          table.createTag(tag, writer.commitRows(batch, tag).snapshotId());
+        }
+      }
+    }
   }
 
   private void fillTable(StoredCluster cluster, Table table) {
