@@ -3,7 +3,6 @@ package io.foldlake.rpc;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -34,8 +33,6 @@ public final class MessageCodec {
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
   private static final ObjectMapper MAPPER =
       RecordCodec.createMapperBuilder()
-          // The next release can add fields.
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .addModule(
               new SimpleModule()
                   .addSerializer(ByteBuffer.class, new BufferSerializer())

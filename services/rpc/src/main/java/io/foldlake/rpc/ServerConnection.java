@@ -96,7 +96,7 @@ final class ServerConnection extends Connection {
       return;
     }
     String methodName = MessageCodec.decodeMethodName(message);
-    if (!NodeVersion.LOCAL.isCompatibleWith(header.protocolVersion())
+    if (header.protocolVersion() != NodeVersion.PROTOCOL_VERSION
         && !methodName.equals(NodeVersion.GET_VERSIONS_METHOD_NAME)) {
       // Without an error code, the caller treats this node as unreachable.
       String detail =

@@ -1,6 +1,7 @@
 package io.foldlake.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.runtime.WorkClass;
@@ -10,7 +11,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NodeVersionTest {
   record EarlierRequest(String key) {}
 
-  record LaterRequest(String key, @Nullable List<String> addedColumns, long addedLimit) {}
+  record LaterRequest(String key, long addedLimit) {}
 
   private static byte[] encodeMessage(String methodName, Object value) {
     List<ByteBuffer> parts = MessageCodec.encodeMessage(methodName, value);
@@ -30,31 +30,20 @@ class NodeVersionTest {
   }
 
   @Test
-  void decodesMessagesWithAddedAndMissingFields() {
-    byte[] laterMessage = encodeMessage("", new LaterRequest("a", List.of("b"), 7));
-    assertThat(MessageCodec.decodeMessage(laterMessage, EarlierRequest.class))
-        .isEqualTo(new EarlierRequest("a"));
-    byte[] earlierMessage = encodeMessage("", new EarlierRequest("a"));
-    assertThat(MessageCodec.decodeMessage(earlierMessage, LaterRequest.class))
-        .isEqualTo(new LaterRequest("a", null, 0));
+  void refusesAnUnknownField() {
+    byte[] message = encodeMessage("", new LaterRequest("a", 7));
+    assertThatThrownBy(() -> MessageCodec.decodeMessage(message, EarlierRequest.class))
+        .hasMessageContaining("addedLimit");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "2, 1, false",
-    "2, 2, true",
-    "2, 3, true",
-    "3, 2, true",
-    "2, 4, false",
-    "4, 2, false"
+    "0, other, RESPONSE",
+    "-1, other, FAILURE",
+    "1, other, FAILURE",
+    "-1, coordinator.getVersions, RESPONSE",
+    "2, coordinator.getVersions, RESPONSE"
   })
-  void runsOnlyWithAdjacentVersions(int localVersion, int peerVersion, boolean isCompatible) {
-    assertThat(new NodeVersion("", localVersion).isCompatibleWith(peerVersion))
-        .isEqualTo(isCompatible);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, other, RESPONSE", "2, other, FAILURE", "2, coordinator.getVersions, RESPONSE"})
   void answersIncompatibleCallerOnlyWithVersions(
       int versionOffset, String methodName, OutboundMessage.Kind expectedKind) throws IOException {
     int callerVersion = NodeVersion.PROTOCOL_VERSION + versionOffset;

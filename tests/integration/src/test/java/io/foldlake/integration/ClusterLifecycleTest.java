@@ -14,6 +14,13 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableSummary;
 import io.foldlake.client.TableWriter;
+import io.foldlake.node.Node;
+import io.foldlake.node.NodeConfig;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.NettyTransport;
+import io.foldlake.rpc.NodeVersion;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,6 +29,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -221,35 +229,34 @@ class ClusterLifecycleTest {
     assertThat(file).hasSameBinaryContentAs(otherFile);
   }
 
-  private void startNodes(int nodeCount, int protocolVersion) {
-    cluster.environment.put(
-        "FOLDLAKE_JAVA_OPTIONS", "-Dfoldlake.protocolVersion=" + protocolVersion);
-    cluster.startNodes(nodeCount);
-  }
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void refusesToStartBesideAnotherProtocolVersion(int versionOffset) {
+    var otherVersion = new NodeVersion("other", NodeVersion.PROTOCOL_VERSION + versionOffset);
+    Path nodeDirectory = directory.resolve("n2");
+    try (var scheduler = new SystemScheduler();
+        var coordinator = new NettyTransport("127.0.0.1", cluster.getBasePort() + 1, scheduler)) {
+      coordinator.register(
+          new RpcMethod<>(NodeVersion.GET_VERSIONS_METHOD_NAME, Empty.class, VersionList.class),
+          _ -> new VersionList(Map.of("n0", NodeVersion.LOCAL, "n1", otherVersion)));
+      NodeConfig config =
+          NodeConfig.parseArguments(
+              List.of(
+                  "--id=n2",
+                  "--data-dir=" + nodeDirectory,
+                  "--port=" + (cluster.getBasePort() + 10),
+                  "--coordinators=127.0.0.1:" + cluster.getBasePort(),
+                  "--memory=1g"));
 
-  @Test
-  void runsAdjacentProtocolVersionsAndRefusesOthers() throws Exception {
-    startNodes(1, 3);
-    startNodes(2, 2);
-    assertThat(cluster.tryCommand("cluster", "status").output())
-        .containsPattern("n0 .*\\(protocol 3\\)")
-        .containsPattern("n1 .*\\(protocol 2\\)");
-
-    // Version 4 is adjacent to the coordinator's, but not to that of n1.
-    assertThatThrownBy(() -> startNodes(3, 4))
-        .hasMessageFindingMatch(
-            "protocol_version=4 and cannot run with node=n1, .*protocol_version=2");
-    assertThat(Path.of(cluster.getDataDirectory(), "n2", "storage")).doesNotExist();
-    assertThat(Path.of(cluster.getDataDirectory(), "n2", "identity.properties")).doesNotExist();
-
-    cluster.sendSignal(1, "KILL");
-    try (FoldlakeClient client = cluster.connectClient()) {
-      ProcessCluster.waitUntil(() -> !client.describeCluster().nodes().get(1).isAlive());
+      assertThatThrownBy(() -> new Node(config).close())
+          .hasMessageContaining(
+              NodeVersion.LOCAL + " and cannot run with node=n1, which has " + otherVersion);
     }
-    startNodes(3, 4);
-    assertThat(cluster.runJsonCommand("cluster", "status").findValuesAsText("protocol_version"))
-        .containsExactly("3", "4", "4");
+    assertThat(nodeDirectory.resolve("storage")).doesNotExist();
+    assertThat(nodeDirectory.resolve("identity.properties")).doesNotExist();
   }
+
+  record VersionList(Map<String, NodeVersion> versionsByNodeId) {}
 
   @Test
   void verifyFailsWhenOnlyReplicaIsCorrupt() throws IOException {

@@ -16,17 +16,20 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks the compatibility rule of docs/formats/transport.md against the recorded messages of the
- * previous protocol version, and of the current one once a release has recorded it. {@code
- * -DrecordProtocol=true} records the current one.
+ * Compares the messages with those that releases have recorded. A version without a record is
+ * unreleased, and can change. {@code -DrecordProtocol=true} records the current one.
  */
 class NodeProtocolTest {
   private static final Path RECORD_DIRECTORY = Path.of("src/test/resources/node-protocol");
@@ -53,30 +56,50 @@ class NodeProtocolTest {
   }
 
   @Test
-  void keepsTheMessagesOfAdjacentVersions() throws IOException, IllegalAccessException {
+  void changesReleasedMessagesOnlyInALaterVersion() throws IOException, IllegalAccessException {
     Set<String> lines = describeMethods(findMethods());
-    assertThat(lines)
-        .contains("coordinator.getVersions response.versionsByNodeId<1>.protocolVersion: int");
-    Path currentFile = getRecordFile(NodeVersion.PROTOCOL_VERSION);
     if (Boolean.getBoolean("recordProtocol")) {
-      Files.createDirectories(RECORD_DIRECTORY);
-      Files.write(currentFile, lines);
+      Files.write(
+          RECORD_DIRECTORY.resolve("version-" + NodeVersion.PROTOCOL_VERSION + ".txt"),
+          lines,
+          StandardOpenOption.CREATE_NEW);
     }
-    if (Files.exists(currentFile)) {
+    var release = readReleasedMessages().lastEntry();
+    assertThat(NodeVersion.PROTOCOL_VERSION).isBetween(release.getKey(), release.getKey() + 1);
+    if (NodeVersion.PROTOCOL_VERSION == release.getKey()) {
       assertThat(lines)
           .as("the messages of a released version; increase NodeVersion.PROTOCOL_VERSION")
-          .containsExactlyInAnyOrderElementsOf(Files.readAllLines(currentFile));
-    }
-    Path previousFile = getRecordFile(NodeVersion.PROTOCOL_VERSION - 1);
-    if (Files.exists(previousFile)) {
-      assertThat(lines)
-          .as("the messages that the previous release uses")
-          .containsAll(Files.readAllLines(previousFile));
+          .containsExactlyInAnyOrderElementsOf(release.getValue());
     }
   }
 
-  private static Path getRecordFile(int protocolVersion) {
-    return RECORD_DIRECTORY.resolve("version-" + protocolVersion + ".txt");
+  /** A node names the version of any other release when it refuses to run with it. */
+  @Test
+  void keepsTheVersionMessagesOfEveryRelease() throws IOException, IllegalAccessException {
+    List<String> lines = selectVersionMessages(describeMethods(findMethods()));
+    assertThat(lines)
+        .contains("coordinator.getVersions response.versionsByNodeId<1>.protocolVersion: int");
+    assertThat(readReleasedMessages().values())
+        .isNotEmpty()
+        .allSatisfy(released -> assertThat(lines).isEqualTo(selectVersionMessages(released)));
+  }
+
+  private static List<String> selectVersionMessages(Collection<String> lines) {
+    return lines.stream()
+        .filter(line -> line.startsWith(NodeVersion.GET_VERSIONS_METHOD_NAME + " "))
+        .toList();
+  }
+
+  private static NavigableMap<Integer, List<String>> readReleasedMessages() throws IOException {
+    NavigableMap<Integer, List<String>> linesByVersion = new TreeMap<>();
+    try (Stream<Path> files = Files.list(RECORD_DIRECTORY)) {
+      for (Path file : files.toList()) {
+        linesByVersion.put(
+            Integer.parseInt(file.getFileName().toString().replaceAll("\\D", "")),
+            Files.readAllLines(file));
+      }
+    }
+    return linesByVersion;
   }
 
   private static List<RpcMethod<?, ?>> findMethods() throws IllegalAccessException {

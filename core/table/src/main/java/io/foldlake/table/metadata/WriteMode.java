@@ -1,6 +1,5 @@
 package io.foldlake.table.metadata;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param fieldIds for a partial update, the ascending field ids of the columns that the commit
  *     sets, in which the others are null; null if it sets all columns
  * @param isRetracting whether the deletes are retractions, which undo only what an upsert of the
- *     commit would write. The encoding omits false, so that earlier releases can decode it
+ *     commit would write
  * @param hasVersionOnlyDeletes whether repeated deletes of a key in a verbatim commit only set the
  *     version of its tombstone, and so are ignored if the key has a row
  */
 public record WriteMode(
     boolean isVerbatim,
     @Nullable List<Integer> fieldIds,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRetracting,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasVersionOnlyDeletes) {
+    boolean isRetracting,
+    boolean hasVersionOnlyDeletes) {
   public static final WriteMode DEFAULT = new WriteMode(false, null);
   public static final WriteMode VERBATIM = new WriteMode(true, null);
   public static final WriteMode RESTORE = new WriteMode(true, null, false, true);
