@@ -13,10 +13,8 @@ import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.recovery.CatalogChecker;
 import io.foldlake.recovery.CatalogCopier;
 import io.foldlake.recovery.FencedObjectStore;
-import io.foldlake.recovery.NewClusterGuard;
 import io.foldlake.recovery.PlacementHistory;
 import io.foldlake.recovery.RecoveryService;
-import io.foldlake.recovery.RevocationImporter;
 import io.foldlake.recovery.StoreIdentityCheck;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
@@ -206,15 +204,6 @@ public final class Node implements AutoCloseable {
       var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));
-      if (security != null) {
-        addComponent(new RevocationImporter(context));
-        var guard = new NewClusterGuard(context);
-        security
-            .tokens()
-            .setRevocationCheck(
-                guard::inheritRevocations,
-                () -> statistics.isConnected() && guard.canInheritRevocations());
-      }
       startTableRoles(context, statistics, monitoring, http);
     }
     return startedMembership;

@@ -236,8 +236,8 @@ public final class CatalogRecovery {
     }
   }
 
-  /** Issued tokens stay lost, but a root token is valid unless its revocation is recorded. */
-  void importRevocations(Catalog catalog) {
+  /** Issued tokens stay lost, but a revocation still covers the nodes that list that root token. */
+  private void importRevocations(Catalog catalog) {
     List<TokenState> knownTokens = context.coordinator().listTokens();
     catalog.tokens().stream()
         .filter(token -> token.rights().isEmpty() && !knownTokens.contains(token))

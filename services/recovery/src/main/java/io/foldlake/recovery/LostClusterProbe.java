@@ -4,17 +4,17 @@ import io.foldlake.server.ServerContext;
 import java.util.List;
 
 /** Tells whether the object store has the catalog of an unrecovered cluster. Thread-safe. */
-public final class LostClusterProbe {
+final class LostClusterProbe {
   private final ServerContext context;
 
   /** A listing asks every storage node, and only a new generation adds nodes to ask. */
   private volatile long cleanGenerationVersion = -1;
 
-  public LostClusterProbe(ServerContext context) {
+  LostClusterProbe(ServerContext context) {
     this.context = context;
   }
 
-  public boolean hasLostCluster() {
+  boolean hasLostCluster() {
     long version = context.membership().getView().placement().getCurrentGeneration().version();
     if (version == cleanGenerationVersion) {
       return false;

@@ -1,6 +1,5 @@
 package io.foldlake.recovery;
 
-import io.foldlake.cluster.ClusterView;
 import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -16,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Protects a lost cluster from the requests that reach its successor before {@code cluster
  * recover}. Thread-safe.
  */
-public final class NewClusterGuard {
+final class NewClusterGuard {
   private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(10);
 
   private final ServerContext context;
   private final LostClusterProbe probe;
 
-  public NewClusterGuard(ServerContext context) {
+  NewClusterGuard(ServerContext context) {
     this.context = context;
     probe = new LostClusterProbe(context);
   }
@@ -32,7 +31,7 @@ public final class NewClusterGuard {
    * table needs every lost catalog, since it also fixes the cluster's time. Returns whether a lost
    * table has {@code tableName}.
    */
-  public boolean prepareTableCreation(String tableName, @Nullable String tableId) {
+  boolean prepareTableCreation(String tableName, @Nullable String tableId) {
     if (context.membership().getView().tables().isEmpty()) {
       awaitPlacement();
     } else if (!probe.hasLostCluster()) {
@@ -59,7 +58,7 @@ public final class NewClusterGuard {
   }
 
   /** Makes a table that takes {@code newName} refuse the positions of lost tables of that name. */
-  public void prepareRename(String newName) {
+  void prepareRename(String newName) {
     if (probe.hasLostCluster()
         && inheritName(readLostClusters(new StorageSurvey(context), true), newName)) {
       context
@@ -87,30 +86,6 @@ public final class NewClusterGuard {
               .anyMatch(table -> table.tableName().equals(tableName));
     }
     return isNameLost;
-  }
-
-  /**
-   * Revokes the root tokens that a lost cluster has revoked, which are otherwise valid. Only a root
-   * token can create a cluster's first table or token, so a cluster with either has done this.
-   * Throws TEMPORARILY_REFUSED if the revocations cannot be read.
-   */
-  public void inheritRevocations(boolean allowsMissingNodes) {
-    if (context.membership().refreshView().tables().isEmpty()
-        && context.coordinator().listTokens().stream()
-            .allMatch(token -> token.rights().isEmpty())) {
-      awaitPlacement();
-      for (LostCluster cluster : readLostClusters(new StorageSurvey(context), allowsMissingNodes)) {
-        new CatalogRecovery(context).importRevocations(cluster.catalog());
-      }
-    }
-  }
-
-  /** Returns whether {@link #inheritRevocations} can have an effect without waiting for nodes. */
-  public boolean canInheritRevocations() {
-    ClusterView view = context.membership().getView();
-    return view.tables().isEmpty()
-        && !context.coordinator().isCatalogCheckPending()
-        && (view.placement().version() > 0 || !usesFileService());
   }
 
   private boolean usesFileService() {
@@ -145,7 +120,7 @@ public final class NewClusterGuard {
     } catch (FoldlakeException e) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,
-          "the tables and revoked tokens of lost coordinators are unknown until cluster recover can read them: "
+          "the tables of lost coordinators are unknown until cluster recover can read them: "
               + e.getDetail(),
           e);
     }

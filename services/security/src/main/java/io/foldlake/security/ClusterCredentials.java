@@ -36,7 +36,8 @@ public record ClusterCredentials(Path directory) {
 
   /**
    * Creates whichever of the authority, the admin token and the directories of {@code hosts} are
-   * missing, and never replaces a file. Throws INVALID_ARGUMENT.
+   * missing. The only files that it replaces are the {@link RootTokenFile}s that lack the admin
+   * token. Throws INVALID_ARGUMENT.
    *
    * @param aliases further names in each new certificate, such as that of a load balancer
    * @return the hosts whose directories are new
@@ -52,6 +53,7 @@ public record ClusterCredentials(Path directory) {
             getAdminTokenFile(),
             NodeCredentials.readTokenKey(directory).formatToken(tokenId) + "\n");
       }
+      String rootTokenId = readRootTokenId();
       List<String> newHosts = new ArrayList<>();
       for (String host : hosts) {
         if (!Files.exists(getNodeDirectory(host))) {
@@ -59,10 +61,28 @@ public record ClusterCredentials(Path directory) {
           newHosts.add(host);
         }
       }
+      try (var nodeDirectories =
+          Files.newDirectoryStream(
+              PrivateFiles.createDirectories(directory.resolve("nodes")), Files::isDirectory)) {
+        for (Path nodeDirectory : nodeDirectories) {
+          new RootTokenFile(nodeDirectory).replaceUnlessListed(rootTokenId);
+        }
+      }
       return newHosts;
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw FoldlakeException.invalidArgument(
           "cannot use the authority in directory=%s: %s", directory, e);
+    }
+  }
+
+  private String readRootTokenId() throws IOException {
+    try {
+      return NodeCredentials.readTokenKey(directory)
+          .verifyToken(Files.readString(getAdminTokenFile()).strip());
+    } catch (FoldlakeException e) {
+      throw FoldlakeException.invalidArgument(
+          "cannot use file=%s: %s; move it away to get a new admin token",
+          getAdminTokenFile(), e.getDetail());
     }
   }
 

@@ -41,6 +41,12 @@ public final class NodeCredentials {
     PrivateFiles.checkPrivate(directory.resolve(PRIVATE_KEY_FILE));
     PrivateFiles.checkPrivate(directory.resolve(TOKEN_KEY_FILE));
     tokenKey = readTokenKey(directory);
+    if (Files.notExists(directory.resolve(RootTokenFile.NAME))) {
+      throw FoldlakeException.invalidArgument(
+          "credentials=%s lacks file=%s; run 'foldlake credentials generate' on the directory with admin.token, and copy that file from its nodes/%s",
+          directory, RootTokenFile.NAME, host);
+    }
+    var _ = getRootTokenFile().readIds();
     X509Certificate certificate = readCertificate(directory.resolve(CERTIFICATE_FILE));
     certificate.checkValidity();
     checkHost(certificate, host);
@@ -124,6 +130,10 @@ public final class NodeCredentials {
 
   public Instant getExpiryTime() {
     return expiryTime;
+  }
+
+  RootTokenFile getRootTokenFile() {
+    return new RootTokenFile(directory);
   }
 
   TokenKey getTokenKey() {

@@ -18,7 +18,7 @@ import javax.crypto.spec.SecretKeySpec;
  * signature is the HMAC-SHA256 of the id, so the coordinator stores no secret.
  */
 final class TokenKey {
-  /** A root token has every right without a record in the coordinator. */
+  /** A root token has every right on the nodes whose {@link RootTokenFile} lists it. */
   static final String ROOT_ID_PREFIX = "root";
 
   static final Pattern TOKEN_ID = Pattern.compile("(?:" + ROOT_ID_PREFIX + ")?[0-9a-f]{16}");
@@ -36,6 +36,10 @@ final class TokenKey {
       throw new IllegalArgumentException("expected %d hexadecimal digits".formatted(2 * KEY_BYTES));
     }
     key = HexFormat.of().parseHex(hexDigits);
+  }
+
+  static boolean isRootId(String tokenId) {
+    return tokenId.startsWith(ROOT_ID_PREFIX);
   }
 
   static String generateKeyDigits() {

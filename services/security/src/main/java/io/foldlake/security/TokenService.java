@@ -8,17 +8,17 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.SharedRead;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,14 +46,19 @@ public final class TokenService implements AutoCloseable {
   }
 
   /** {@code readNanos} is the time at which the read began. */
-  private record TokenList(List<TokenState> states, Map<String, Grants> grants, long readNanos) {
+  private record TokenList(
+      List<TokenState> states,
+      Map<String, Grants> grants,
+      Set<String> rootTokenIds,
+      long readNanos) {
     Grants getGrants(String tokenId) {
       return grants.getOrDefault(
-          tokenId, tokenId.startsWith(TokenKey.ROOT_ID_PREFIX) ? Grants.ALL : Grants.NONE);
+          tokenId, rootTokenIds.contains(tokenId) ? Grants.ALL : Grants.NONE);
     }
   }
 
   private final TokenKey key;
+  private final RootTokenFile rootTokenFile;
   private final Coordinator coordinator;
   private final Scheduler scheduler;
   private final SharedRead<TokenList> listReader = new SharedRead<>(this::readList);
@@ -62,15 +67,17 @@ public final class TokenService implements AutoCloseable {
   private final List<Runnable> refreshListeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable TokenList knownList;
   private final boolean refreshesOnDemand;
-  private volatile Consumer<Boolean> revocationCheck = _ -> {};
-  private volatile BooleanSupplier canCheckRevocations = () -> false;
-  private volatile boolean hasCheckedRevocations = true;
   private volatile boolean isClosed;
 
   TokenService(
-      TokenKey key, Coordinator coordinator, Scheduler scheduler, boolean refreshesOnDemand) {
+      TokenKey key,
+      RootTokenFile rootTokenFile,
+      Coordinator coordinator,
+      Scheduler scheduler,
+      boolean refreshesOnDemand) {
     this.refreshesOnDemand = refreshesOnDemand;
     this.key = key;
+    this.rootTokenFile = rootTokenFile;
     this.coordinator = coordinator;
     this.scheduler = scheduler;
   }
@@ -84,7 +91,13 @@ public final class TokenService implements AutoCloseable {
       Coordinator coordinator,
       Scheduler scheduler,
       boolean isGateway) {
-    var service = new TokenService(credentials.getTokenKey(), coordinator, scheduler, !isGateway);
+    var service =
+        new TokenService(
+            credentials.getTokenKey(),
+            credentials.getRootTokenFile(),
+            coordinator,
+            scheduler,
+            !isGateway);
     if (isGateway) {
       scheduler.execute(service::refreshPeriodically);
       scheduler.execute(service::notifyAtListExpiry);
@@ -147,14 +160,24 @@ public final class TokenService implements AutoCloseable {
     return listReader.getValue().states();
   }
 
-  /** Returns whether the token was valid. Throws INVALID_ARGUMENT for a malformed id. */
+  /**
+   * Returns false if the token is unknown or already revoked. Throws INVALID_ARGUMENT for a
+   * malformed id, and for a root token that this node lists, whose revocation would be lost with
+   * the coordinators.
+   */
   public boolean revokeToken(String tokenId) {
     if (!TokenKey.TOKEN_ID.matcher(tokenId).matches()) {
       // The value is not quoted, since it can be a whole token.
       throw FoldlakeException.invalidArgument("token_id is not the ID of a token flk_ID_SIGNATURE");
     }
-    boolean wasValid = !listReader.getValue().getGrants(tokenId).equals(Grants.NONE);
-    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX)) {
+    if (readRootTokenIds().contains(tokenId)) {
+      throw FoldlakeException.invalidArgument(
+          "token_id=%s is a root token that the nodes' credentials list; move admin.token away, run 'foldlake credentials generate', and copy the new file=%s to every node",
+          tokenId, RootTokenFile.NAME);
+    }
+    boolean hasRecord = listReader.getValue().grants().containsKey(tokenId);
+    if (TokenKey.isRootId(tokenId)) {
+      // The record covers the nodes that have missed the new file.
       coordinator.putToken(
           new TokenState(
               tokenId,
@@ -166,7 +189,7 @@ public final class TokenService implements AutoCloseable {
     }
     LOG.info("token_id={} revoked token_id={}", Caller.getCurrent().getTokenId(), tokenId);
     tryRefresh();
-    return wasValid;
+    return TokenKey.isRootId(tokenId) ? !hasRecord : hasRecord;
   }
 
   /**
@@ -187,7 +210,7 @@ public final class TokenService implements AutoCloseable {
   }
 
   String getKnownName(String tokenId) {
-    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX)) {
+    if (TokenKey.isRootId(tokenId)) {
       return "";
     }
     return Stream.ofNullable(knownList)
@@ -204,7 +227,6 @@ public final class TokenService implements AutoCloseable {
    */
   Grants checkUnconfirmedToken(String tokenId) {
     if (knownList != null || !coordinator.isCatalogCheckPending()) {
-      tryCheckRootToken(tokenId);
       checkToken(tokenId, false);
       return getKnownGrants(tokenId);
     }
@@ -218,7 +240,6 @@ public final class TokenService implements AutoCloseable {
   /** Returns the grants for a recovery, which can be what ends a catalog check. */
   Grants checkRecoveryToken(String tokenId) {
     if (!coordinator.isCatalogCheckPending()) {
-      checkRootToken(tokenId, true);
       checkToken(tokenId, true);
       return getKnownGrants(tokenId);
     }
@@ -228,41 +249,10 @@ public final class TokenService implements AutoCloseable {
 
   private TokenList readUnconfirmedList() {
     List<TokenState> states = coordinator.listUnconfirmedTokens();
-    return new TokenList(states, parseGrants(states), scheduler.getNanoTime());
-  }
-
-  /**
-   * Sets what precedes each use of a root token. {@code check} revokes the tokens of lost
-   * coordinators; its argument is whether it may do without missing storage nodes. A request for
-   * the status runs it only if {@code canCheck}.
-   */
-  public void setRevocationCheck(Consumer<Boolean> check, BooleanSupplier canCheck) {
-    canCheckRevocations = canCheck;
-    revocationCheck = check;
-    hasCheckedRevocations = false;
-  }
-
-  /** The status must also work when the lost coordinators' revocations cannot be read. */
-  private void tryCheckRootToken(String tokenId) {
-    try {
-      if (canCheckRevocations.getAsBoolean()) {
-        checkRootToken(tokenId, true);
-      }
-    } catch (FoldlakeException e) {
-      LOG.debug("Cannot read the revocations of lost coordinators: {}", e.getMessage());
-    }
-  }
-
-  private void checkRootToken(String tokenId, boolean isForRecovery) {
-    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX) && !hasCheckedRevocations) {
-      revocationCheck.accept(isForRecovery);
-      var _ = listReader.getValue();
-      hasCheckedRevocations = !isForRecovery;
-    }
+    return new TokenList(states, parseGrants(states), readRootTokenIds(), scheduler.getNanoTime());
   }
 
   void checkToken(String tokenId) {
-    checkRootToken(tokenId, false);
     checkToken(tokenId, true);
   }
 
@@ -291,7 +281,11 @@ public final class TokenService implements AutoCloseable {
 
   private static FoldlakeException createRevokedError(String tokenId) {
     return new FoldlakeException(
-        ErrorCode.UNAUTHENTICATED, "token_id=%s is revoked".formatted(tokenId));
+        ErrorCode.UNAUTHENTICATED,
+        TokenKey.isRootId(tokenId)
+            ? "token_id=%s is revoked, or is not in file=%s of this node's credentials"
+                .formatted(tokenId, RootTokenFile.NAME)
+            : "token_id=%s is revoked".formatted(tokenId));
   }
 
   private boolean isListOlderThan(Duration age) {
@@ -310,9 +304,19 @@ public final class TokenService implements AutoCloseable {
             previous != null && previous.states() == states
                 ? previous.grants()
                 : parseGrants(states),
+            readRootTokenIds(),
             startNanos);
     knownList = list;
     return list;
+  }
+
+  private Set<String> readRootTokenIds() {
+    try {
+      return rootTokenFile.readIds();
+    } catch (IOException e) {
+      LOG.warn("No root token is accepted: {}", e.toString());
+      return Set.of();
+    }
   }
 
   private static Map<String, Grants> parseGrants(List<TokenState> states) {

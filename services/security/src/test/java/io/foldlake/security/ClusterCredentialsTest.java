@@ -52,6 +52,31 @@ class ClusterCredentialsTest {
   }
 
   @Test
+  void addsTheRootTokenIdsToEarlierCredentials() throws IOException {
+    Path directory = credentials.getNodeDirectory(HOST);
+    String token = Files.readString(credentials.getAdminTokenFile());
+    Files.delete(directory.resolve(RootTokenFile.NAME));
+    assertThatThrownBy(() -> NodeCredentials.readDirectory(directory, HOST))
+        .hasMessageContainingAll(RootTokenFile.NAME, "credentials generate");
+
+    credentials.generateMissingFiles(List.of(), List.of());
+
+    assertThat(NodeCredentials.readDirectory(directory, HOST).getRootTokenFile().readIds())
+        .singleElement()
+        .matches(tokenId -> token.startsWith("flk_" + tokenId + "_"));
+  }
+
+  @Test
+  void refusesAWholeTokenInTheRootTokenIdsWithoutQuotingIt() throws IOException {
+    Path directory = credentials.getNodeDirectory(HOST);
+    String token = Files.readString(credentials.getAdminTokenFile()).strip();
+    Files.writeString(directory.resolve(RootTokenFile.NAME), token);
+    assertThatThrownBy(() -> NodeCredentials.readDirectory(directory, HOST))
+        .hasMessageContaining("line=1")
+        .hasMessageNotContaining(token);
+  }
+
+  @Test
   void neverReplacesAnIncompleteAuthority() throws IOException {
     Files.delete(credentials.directory().resolve("ca.key"));
     assertThatThrownBy(() -> credentials.generateMissingFiles(List.of("b"), List.of()))

@@ -8,8 +8,11 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,22 +21,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenServiceTest {
   private static final String ROOT_ID = "root0123456789abcdef";
 
   private final TokenKey key = new TokenKey(TokenKey.generateKeyDigits());
   private final Map<String, TokenState> records = new TreeMap<>();
-  private final TokenService issuer = createService(false);
-  private final TokenService gateway = createService(false);
+  @TempDir Path directory;
+  private TokenService issuer;
+  private TokenService gateway;
   private boolean isCoordinatorDown;
   private int readCount;
   private long nowNanos;
   private long nowMillis = Instant.parse("2027-01-07T12:00:00Z").toEpochMilli();
+
+  @BeforeEach
+  void createServices() throws IOException {
+    new RootTokenFile(directory).replaceUnlessListed(ROOT_ID);
+    issuer = createService(false);
+    gateway = createService(false);
+  }
 
   private static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
     return type.cast(
@@ -46,6 +58,7 @@ class TokenServiceTest {
   private TokenService createService(boolean refreshesOnDemand) {
     return new TokenService(
         key,
+        new RootTokenFile(directory),
         createStub(Coordinator.class, this::callCoordinator),
         createStub(Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis),
         refreshesOnDemand);
@@ -84,20 +97,32 @@ class TokenServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the status admits a root token while the revocations cannot be read",
-      withExceptions = AssertionError.class)
-  void refusesTheStatusWhileRevocationsAreUnreadable() {
-    gateway.setRevocationCheck(_ -> revokeToken(ROOT_ID), () -> false);
-    assertThatThrownBy(() -> gateway.checkUnconfirmedToken(ROOT_ID))
-        .isInstanceOf(FoldlakeException.class);
+  void refusesARevokedRootTokenAfterTheCoordinatorsAreLost() throws IOException {
+    new RootTokenFile(directory).replaceUnlessListed("root" + TokenKey.generateTokenId());
+    assertThat(revokeToken(ROOT_ID)).isTrue();
+    records.clear();
+    Caller caller = gateway.authenticateHeader("Bearer " + key.formatToken(ROOT_ID));
+    assertThatThrownBy(caller::checkKnownToken).hasMessageStartingWith("UNAUTHENTICATED");
+    assertThatThrownBy(caller::checkRecoveryRight).hasMessageStartingWith("UNAUTHENTICATED");
+    assertThatThrownBy(caller::checkToken).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test
-  void refusesTheStatusToARootTokenThatLostCoordinatorsRevoked() {
-    gateway.setRevocationCheck(_ -> revokeToken(ROOT_ID), () -> true);
-    assertThatThrownBy(() -> gateway.checkUnconfirmedToken(ROOT_ID))
-        .hasMessageStartingWith("UNAUTHENTICATED");
+  void refusesToRevokeAListedRootToken() {
+    assertThatThrownBy(() -> revokeToken(ROOT_ID))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "credentials generate");
+    assertThat(records).isEmpty();
+  }
+
+  @Test
+  void acceptsNoRootTokenWhileItsFileIsUnreadable() throws IOException {
+    Caller caller = authenticateToken(key.formatToken(ROOT_ID));
+    Files.delete(directory.resolve(RootTokenFile.NAME));
+    assertThat(gateway.listTokens()).isEmpty();
+    assertThat(caller.findRejection()).hasMessageContaining(RootTokenFile.NAME);
+
+    Files.writeString(directory.resolve(RootTokenFile.NAME), "\uFEFF" + ROOT_ID + " \r\n\r\n");
+    caller.checkClusterRight(Right.ADMIN);
   }
 
   @ParameterizedTest
@@ -174,10 +199,13 @@ class TokenServiceTest {
   }
 
   @Test
-  void acceptsRootTokenWithoutRecordUntilItIsRevoked() {
+  void acceptsRootTokenWithoutRecordUntilItIsRevoked() throws IOException {
     authenticateToken(key.formatToken(ROOT_ID)).checkClusterRight(Right.ADMIN);
+    new RootTokenFile(directory).replaceUnlessListed("root" + TokenKey.generateTokenId());
     assertThat(revokeToken(ROOT_ID)).isTrue();
     assertThat(revokeToken(ROOT_ID)).isFalse();
+    // A node that has missed the new file.
+    new RootTokenFile(directory).replaceUnlessListed(ROOT_ID);
     assertThatThrownBy(
             () -> issuer.authenticateHeader("Bearer " + key.formatToken(ROOT_ID)).checkKnownToken())
         .hasMessageContaining("is revoked");
@@ -225,7 +253,11 @@ class TokenServiceTest {
             });
     var service =
         new TokenService(
-            key, createStub(Coordinator.class, this::callCoordinator), scheduler, false);
+            key,
+            new RootTokenFile(directory),
+            createStub(Coordinator.class, this::callCoordinator),
+            scheduler,
+            false);
     List<FoldlakeException> rejections = new ArrayList<>();
     service.addRefreshListener(() -> rejections.add(service.findRejection(ROOT_ID)));
     service.checkToken(ROOT_ID, true);

@@ -86,13 +86,26 @@ class CatalogCheckTest {
   }
 
   @Test
-  void newClusterRefusesARootTokenThatTheLostOneRevoked() throws IOException {
+  void newClusterRefusesARootTokenThatTheLostOneRevoked() throws Exception {
     try (var cluster = new SecuredCluster(directory, 1, "1g")) {
-      cluster.admin.revokeToken(cluster.adminToken.split("_")[1]);
+      Path formerToken =
+          Files.move(cluster.credentials.getAdminTokenFile(), directory.resolve("former.token"));
+      cluster.processes.runCommand(
+          "credentials", "generate", cluster.credentials.directory().toString());
+      ProcessCluster.waitUntil(() ->
+          cluster
+              .processes
+              .tryCommand(
+                  "cluster",
+                  "status",
+                  "--token-file=" + formerToken,
+                  "--ca-file=" + cluster.credentials.getCaFile(),
+                  "--endpoint=grpc+tls://127.0.0.1:" + cluster.processes.getBasePort())
+              .errorOutput()
+              .contains("UNAUTHENTICATED"));
       Path node = Path.of(cluster.processes.getDataDirectory(), "n0");
       stopNodes(cluster);
       Files.move(node.resolve("coordinator"), node.resolve("lost"));
-      Files.delete(cluster.credentials.getAdminTokenFile());
       cluster.processes.startSecuredNodes(1, "1g");
 
       assertThatThrownBy(() -> cluster.admin.createToken("new", Map.of("*", "admin")))

@@ -14,10 +14,6 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.coordinator.TokenState;
-import io.foldlake.recovery.NewClusterGuard;
-import io.foldlake.recovery.RevocationImporter;
-import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
@@ -26,48 +22,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery, and the requests that precede it, must not delete, publish or disclose. */
 class RecoveryGuardScenarioTest {
-  @Test
-  void importsTheRevocationsOfStorageNodesThatJoinLate() {
-    runScenario(
-        Map.of(),
-        scenario -> {
-          var revocation = new TokenState("root", "revoked", new TreeMap<>(), 0);
-          scenario.callCoordinator((coordinator, _) -> coordinator.putToken(revocation));
-          List<SimulatedNode> firstNodes = List.copyOf(scenario.cluster.getNodes());
-          RecoverySequenceScenarioTest.replaceStorageNodes(scenario)
-              .forEach(node -> node.crashNode(true, Duration.ofSeconds(30)));
-          scenario.cluster.replaceCoordinators();
-          RecoveryScenarioTest.emptyDisks(scenario, firstNodes.size());
-          scenario.sleepSeconds(10);
-          ServerContext context = firstNodes.getFirst().getContext();
-          scenario.cluster.callGateway(
-              firstNodes.getFirst(),
-              service -> {
-                new NewClusterGuard(context).inheritRevocations(false);
-                return assertThat(service.getCoordinator().listTokens()).doesNotContain(revocation);
-              });
-          scenario.sleepSeconds(22);
-          scenario
-              .cluster
-              .getNodes()
-              .forEach(node -> {
-                var _ = new RevocationImporter(node.getContext());
-              });
-          scenario.sleepSeconds(10);
-
-          assertThat(readCoordinator(scenario, Coordinator::listTokens))
-              .containsExactly(revocation);
-          recoverTables(scenario, false);
-        });
-  }
-
   @Test
   void namesTheDrainedNodesThatHaveServedAnotherCluster() {
     runScenario(
