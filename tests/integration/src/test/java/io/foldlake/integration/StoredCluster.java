@@ -111,7 +111,7 @@ final class StoredCluster implements AutoCloseable {
   static List<String> scanRows(Table table, long snapshotId) {
     List<String> rows = new ArrayList<>();
     try (TableScanner scanner =
-        table.openScanner(ScanRequest.ALL_ROWS.withSnapshotId(snapshotId))) {
+        table.openScanner(ScanRequest.ALL_ROWS.withSnapshot(table.createPosition(snapshotId)))) {
       for (VectorSchemaRoot batch = scanner.readBatch();
           batch != null;
           batch = scanner.readBatch()) {

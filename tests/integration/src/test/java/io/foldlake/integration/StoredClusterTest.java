@@ -76,9 +76,9 @@ class StoredClusterTest {
         Table table = cluster.client.openTable(summary.table());
         List<String> rows =
             StoredCluster.scanRows(table, table.getTaggedSnapshotId(StoredCluster.LAST_TAG));
-        table.restoreTable(table.getTaggedSnapshotId("early"));
+        table.restoreTable(table.getTaggedPosition("early"));
         table.compactTable();
-        table.restoreTable(table.getTaggedSnapshotId(StoredCluster.LAST_TAG));
+        table.restoreTable(table.getTaggedPosition(StoredCluster.LAST_TAG));
         try (TableWriter writer = table.openWriter(StoredCluster.WRITER_ID)) {
           assertThat(StoredCluster.scanRows(table, writer.commitPosition("end").snapshotId()))
               .isEqualTo(rows);

@@ -91,7 +91,7 @@ class StoredClusterWriter {
       try (var cluster = new StoredCluster(content)) {
         createBackups(commands, cluster, content);
         Table table = cluster.client.openTable("plain");
-        table.setConsumer("audit", 60);
+        table.setConsumer("audit", table.createPosition(60));
         try (TableWriter writer = table.openWriter("late")) {
           writer.commitPosition("line 1");
         }
@@ -132,16 +132,16 @@ class StoredClusterWriter {
   }
 
   private static void changeCatalog(Table table) {
-    table.restoreTable(table.getTaggedSnapshotId("early"));
-    table.restoreTable(table.getTaggedSnapshotId(StoredCluster.LAST_TAG));
-    table.createTag("deleted", 5);
+    table.restoreTable(table.getTaggedPosition("early"));
+    table.restoreTable(table.getTaggedPosition(StoredCluster.LAST_TAG));
+    table.createTag("deleted", table.createPosition(5));
     table.deleteTag("deleted");
-    table.pinSnapshot("export", 7);
+    table.pinSnapshot("export", table.createPosition(7));
     table.renameTable("renamed").renameTable("plain");
     table.openFollower(FollowRequest.startAt("follower", null)).close();
     IntStream.range(0, CONSUMER_UPDATE_COUNT)
         .parallel()
-        .forEach(_ -> table.setConsumer("billing", 3));
+        .forEach(_ -> table.setConsumer("billing", table.createPosition(3)));
   }
 
   private static void createBackups(ProcessCluster commands, StoredCluster cluster, Path content) {
