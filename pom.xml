@@ -35,6 +35,7 @@
     <module>services/gateway</module>
     <module>services/node</module>
     <module>client</module>
+    <module>connectors/jdbc</module>
     <module>tools/transfer</module>
     <module>benchmarks</module>
     <module>tools/cli</module>

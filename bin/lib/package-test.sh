@@ -24,6 +24,18 @@ check_outside_program() {
   [[ $output == "$3" ]] || { echo "$2 printed '$output'; expected '$3'" >&2 && return 1; }
 }
 
+# Reads the table of ClientProgram in SQLLine with the archive's driver, without JVM options for it.
+check_jdbc_driver() {
+  run_isolated_maven -N dependency:3.9.0:copy -Dartifact=sqlline:sqlline:1.12.0:jar:jar-with-dependencies \
+    "-DoutputDirectory=$work_directory/sqlline"
+  TZ=Europe/Berlin "$JAVA_HOME/bin/java" -cp "$work_directory/sqlline/*:${root}jdbc/*" sqlline.SqlLine \
+    -u "jdbc:foldlake://127.0.0.1:$base_port?tls=true" -n any -p "$(<"$FOLDLAKE_TOKEN_FILE")" \
+    --outputformat=csv "--historyfile=$work_directory/sqlline/history" -e '!primarykeys parcels' \
+    -e "SELECT count(*), TIMESTAMPTZ '2027-07-01 12:00:00Z' FROM parcels" </dev/null | tee "$work_directory/jdbc.log"
+  grep -q "'main','parcels','id','1'" "$work_directory/jdbc.log"
+  grep -q "^'10000','2027-07-01 12:00:00+00'" "$work_directory/jdbc.log"
+}
+
 # Prints the code block of the file $1 that contains the text $2.
 extract_code_block() {
   awk -v text="$2" '/^```/ { if (is_code && index(block, text)) { printf "%s", block; exit }; is_code = !is_code; block = ""; next }
@@ -85,6 +97,7 @@ test_package() {
   export FOLDLAKE_TOKEN_FILE=$work_directory/cluster/credentials/admin.token
   check_outside_program client tests/integration/src/test/java/io/foldlake/outside/ClientProgram.java \
     "rows=10000 changes=10000 {id=2, status=sent}"
+  check_jdbc_driver
   check_outside_program flink connectors/flink-tests/src/test/java/io/foldlake/outside/FlinkProgram.java \
     "+I[sent, 10000]"
 }

@@ -74,6 +74,10 @@ final class GatewayPool implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
+  List<Gateway> listGateways() {
+    return List.copyOf(gateways);
+  }
+
   RetryPolicy createRetryPolicy() {
     return new RetryPolicy(options.retryTimeout());
   }

@@ -57,6 +57,7 @@ final class ResumableStream implements AutoCloseable {
   private long deliveredRowCount;
   private long skipRowCount;
   private boolean isFinished;
+  private boolean canRetry = true;
 
   /**
    * The {@code ticketSupplier} returns the ticket that begins at the incomplete section. The {@code
@@ -163,6 +164,11 @@ final class ResumableStream implements AutoCloseable {
     retryPolicy.recordProgress();
   }
 
+  /** Makes every later failure final, for a stream whose rows are not repeatable. */
+  void disableRetries() {
+    canRetry = false;
+  }
+
   /** Returns the gateway of the current attempt. */
   Gateway getGateway() {
     return requireNonNull(call).getGateway();
@@ -230,8 +236,8 @@ final class ResumableStream implements AutoCloseable {
     }
     acceptedNanos = null;
     finalFailure = failure;
-    if (failure.isSchemaChange()) {
-      // The request names a dropped column.
+    // After a schema change, the request names a dropped column.
+    if (!canRetry || failure.isSchemaChange()) {
       throw failure.createException();
     }
     retryPolicy.awaitRetry(failure);

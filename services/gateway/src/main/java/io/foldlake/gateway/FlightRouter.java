@@ -166,10 +166,18 @@ final class FlightRouter {
       return sql.startGet(call, ticket);
     }
     JsonRequest request = parseRequest(call, ticket);
+    String operation =
+        OperationRights.authorizeChoice(request, "scan", "changes", "query", "describe_query");
+    if (operation.equals("query")) {
+      return sql.startQuery(call, request);
+    }
+    if (operation.equals("describe_query")) {
+      return sql.describeQuery(call, request);
+    }
     // A chunk of a scan is encoded by the task that has read it, while it is in the processor's
     // cache.
     StreamPump pump =
-        OperationRights.authorizeChoice(request, "scan", "changes").equals("scan")
+        operation.equals("scan")
             ? new StreamPump(call, new ScanSource(context, call, request))
             : new StreamPump(
                 call,

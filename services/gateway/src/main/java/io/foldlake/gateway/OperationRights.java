@@ -42,6 +42,8 @@ final class OperationRights {
           entry("describe_node", KNOWN_TOKEN),
           entry("diagnose_cluster", KNOWN_TOKEN),
           entry("list_tables", VALID_TOKEN),
+          entry("query", VALID_TOKEN),
+          entry("describe_query", VALID_TOKEN),
           entry("get_schema", TABLE_MONITOR),
           entry("describe_table", TABLE_MONITOR),
           entry("locate_buckets", TABLE_MONITOR),

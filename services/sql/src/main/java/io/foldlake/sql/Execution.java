@@ -141,15 +141,14 @@ final class Execution {
     isUtc = zoned.isUtc();
     String statement = StatementGuard.admitStatement(opened, zoned.statement());
     List<QueryParameter> parameters = request.parameters();
-    List<ParameterUse> uses =
+    List<ParameterDeclaration> uses =
         parameters == null ? ParameterInference.inferUses(opened, statement) : List.of();
     List<QueryParameter> values =
         parameters == null
             ? uses.stream()
-                .map(use ->
-                    QueryParameter.createParameter(SqlTypes.parseTypeName(use.typeName()), null))
+                .map(use -> QueryParameter.createParameter(use.parseType(), null))
                 .toList()
-            : parameters;
+            : TimestampParameters.resolveValues(opened, statement, parameters);
     if (!isSchemaOnly()) {
       QueryTime.fixTime(this, opened, statement, values);
     }

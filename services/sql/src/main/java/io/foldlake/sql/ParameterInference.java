@@ -3,25 +3,22 @@ package io.foldlake.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.sql.ParameterUse.Role;
+import io.foldlake.sql.ParameterDeclaration.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the {@link ParameterUse} of each parameter of a statement. DuckDB infers no type for an
- * argument of a table function or an operand of arithmetic, and then none for the parameters that
- * it binds later, so each such parameter is bound again with nulls in place of the others.
+ * Finds the {@link ParameterDeclaration} of each parameter of a statement. DuckDB infers no type
+ * for an argument of a table function or an operand of arithmetic, and then none for the parameters
+ * that it binds later, so each such parameter is bound again with nulls in place of the others.
  */
 final class ParameterInference {
   private static final String INTEGER = "INTEGER";
@@ -30,17 +27,14 @@ final class ParameterInference {
   /** Tried in order for a parameter whose type DuckDB does not infer. */
   private static final List<String> CANDIDATE_TYPES = List.of("VARCHAR", INTEGER, INSTANT);
 
-  private static final Set<String> EQUALITY_OPERATORS = Set.of("=", "==", "!=", "<>");
-
   /**
    * What the enclosing expressions do with a value.
    *
-   * @param isDivisionOperand whether it is part of an operand of {@code //}, without a cast
    * @param isSourceArgument whether it is part of a row count or of a table function's argument
    * @param isPosition whether it is part of a position in a table's history
    */
-  private record Context(boolean isDivisionOperand, boolean isSourceArgument, boolean isPosition) {
-    static final Context SELECT = new Context(false, false, false);
+  record Context(boolean isSourceArgument, boolean isPosition) {
+    static final Context SELECT = new Context(false, false);
 
     Context enterNode(JsonNode node) {
       String type = node.path("type").asText();
@@ -48,10 +42,6 @@ final class ParameterInference {
       return type.equals("SELECT_NODE")
           ? SELECT
           : new Context(
-              isDivision(node)
-                  || (isDivisionOperand
-                      && !type.equals("OPERATOR_CAST")
-                      && !type.startsWith("COMPARE_")),
               isSourceArgument || type.equals("TABLE_FUNCTION") || type.equals("LIMIT_MODIFIER"),
               isPosition
                   || function.equals(TableFunction.AT_TIME.getSqlName())
@@ -60,7 +50,7 @@ final class ParameterInference {
   }
 
   /** A parameter's token, and the node of the syntax tree that contains it. */
-  private record Occurrence(String name, TokenSpan span, JsonNode parent, Context context) {
+  record Occurrence(String name, TokenSpan span, JsonNode parent, Context context) {
     Role getRole() {
       String type = parent.path("type").asText();
       if (type.startsWith("COMPARE_")) {
@@ -72,58 +62,56 @@ final class ParameterInference {
         default -> Role.OTHER;
       };
     }
-
-    Stream<String> listColumnNames() {
-      return parent.findValues("column_names").stream()
-          .map(path -> path.path(path.size() - 1).asText());
-    }
   }
 
   private final Session session;
   private final String query;
   private final SortedMap<Integer, Occurrence> occurrencesByOffset = new TreeMap<>();
-  private boolean hasDivision;
+  private final Map<String, List<Occurrence>> occurrencesByName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final boolean hasDivision;
 
-  private ParameterInference(Session session, String query) {
+  ParameterInference(Session session, String statement) {
     this.session = session;
-    this.query = query;
-  }
-
-  /** Returns the uses in the order of the parameters of {@code statement}, which is admitted. */
-  static List<ParameterUse> inferUses(Session session, String statement) {
-    List<String> names = session.getParameterNames(statement);
-    return names.isEmpty()
-        ? List.of()
-        : new ParameterInference(session, StatementGuard.removeExplain(statement)).inferUses(names);
-  }
-
-  private List<ParameterUse> inferUses(List<String> names) {
+    this.query = StatementGuard.removeExplain(statement);
     JsonNode tree = StatementGuard.parseQueries(session, query);
     hasDivision = SyntaxTrees.containsNode(tree, ParameterInference::isDivision);
     collectOccurrences(tree, tree, Context.SELECT);
-    Map<String, List<Occurrence>> occurrencesByName =
-        occurrencesByOffset.values().stream()
-            .collect(
-                Collectors.groupingBy(
-                    Occurrence::name,
-                    () -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER),
-                    Collectors.toList()));
+    for (Occurrence occurrence : occurrencesByOffset.values()) {
+      occurrencesByName.computeIfAbsent(occurrence.name(), _ -> new ArrayList<>()).add(occurrence);
+    }
+  }
+
+  /** Returns the uses in the order of the parameters of {@code statement}, which is admitted. */
+  static List<ParameterDeclaration> inferUses(Session session, String statement) {
+    List<String> names = session.getParameterNames(statement);
+    return names.isEmpty()
+        ? List.of()
+        : new ParameterInference(session, statement).inferUses(names);
+  }
+
+  List<Occurrence> getOccurrences(String name) {
+    return occurrencesByName.getOrDefault(name, List.of());
+  }
+
+  private List<ParameterDeclaration> inferUses(List<String> names) {
     Map<String, String> inferredTypes = tryBind(query).orElse(Map.of());
 
-    List<ParameterUse> uses = new ArrayList<>();
+    List<ParameterDeclaration> uses = new ArrayList<>();
     for (String name : names) {
-      List<Occurrence> occurrences = occurrencesByName.getOrDefault(name, List.of());
+      List<Occurrence> occurrences = getOccurrences(name);
       String inferredType =
           inferredTypes.containsKey(name)
               ? inferredTypes.get(name)
               : inferIsolatedType(occurrences);
       String typeName = inferredType == null ? findCandidateType(occurrences) : inferredType;
+      Role role = combineRoles(occurrences);
       uses.add(
-          new ParameterUse(
+          new ParameterDeclaration(
               typeName,
-              combineRoles(occurrences),
-              occurrences.stream().flatMap(Occurrence::listColumnNames).distinct().toList(),
-              findAmbiguity(occurrences, typeName, inferredType == null)));
+              role == Role.OTHER && canSelectOverload(occurrences, typeName, inferredType != null)
+                  ? Role.OVERLOAD_ARGUMENT
+                  : role));
     }
     return uses;
   }
@@ -166,91 +154,22 @@ final class ParameterInference {
         .orElse(CANDIDATE_TYPES.getFirst());
   }
 
-  private ParameterAmbiguity findAmbiguity(
-      List<Occurrence> occurrences, String typeName, boolean isCandidate) {
-    List<Context> contexts = occurrences.stream().map(Occurrence::context).toList();
-    if (SqlTypes.isInteger(typeName)
-        && (contexts.stream().anyMatch(Context::isDivisionOperand)
-            || reachesDivision(occurrences))) {
-      return ParameterAmbiguity.INTEGER_OR_DECIMAL;
+  /** A number can reach a {@code //} through any subquery. Timestamps differ only outside UTC. */
+  private boolean canSelectOverload(
+      List<Occurrence> occurrences, String typeName, boolean isInferred) {
+    if (SqlTypes.isInteger(typeName)) {
+      return hasDivision
+          || (!isInferred
+              && occurrences.stream()
+                  .noneMatch(occurrence -> occurrence.context().isSourceArgument()));
     }
-    if (isCandidate
-        && typeName.equals(INTEGER)
-        && contexts.stream().noneMatch(Context::isSourceArgument)
-        && acceptsTemporalType(occurrences)) {
-      return ParameterAmbiguity.NUMBER_OR_TEMPORAL;
-    }
-    return isCandidate
-            && typeName.equals(INSTANT)
-            && !Execution.getCurrentExecution().isUtc()
-            && contexts.stream().noneMatch(Context::isPosition)
-        ? ParameterAmbiguity.LOCAL_OR_INSTANT
-        : ParameterAmbiguity.NONE;
+    return !isInferred
+        && !Execution.getCurrentExecution().isUtc()
+        && occurrences.stream().noneMatch(occurrence -> occurrence.context().isPosition());
   }
 
   private static boolean isDivision(JsonNode node) {
     return List.of("//", "divide").contains(SyntaxTrees.getFunctionName(node));
-  }
-
-  /**
-   * Returns whether the parameter's type decides if some {@code //} divides integers, also through
-   * subqueries and aliases. The probes have {@code xor} in its place, which takes only integers.
-   */
-  private boolean reachesDivision(List<Occurrence> occurrences) {
-    if (!hasDivision || combineRoles(occurrences) != Role.OTHER) {
-      return false;
-    }
-    String decimalProbe = createProbe(occurrences, "DECIMAL");
-    if (tryBind(decimalProbe).isEmpty()) {
-      return false;
-    }
-    return !probeDivisions(createProbe(occurrences, INTEGER)).equals(probeDivisions(decimalProbe));
-  }
-
-  /** Returns for each {@code //} of {@code probe} whether it divides integers. */
-  private List<Boolean> probeDivisions(String probe) {
-    var trees = new SyntaxTrees(session);
-    JsonNode tree = trees.parseQuery(probe);
-    List<Boolean> results = new ArrayList<>();
-    SyntaxTrees.visitObjects(
-        tree,
-        division -> {
-          if (isDivision(division)) {
-            JsonNode copy = tree.deepCopy();
-            SyntaxTrees.visitObjects(
-                copy,
-                node -> {
-                  if (node.path("arguments").equals(division.path("arguments"))
-                      && isDivision(node)) {
-                    String alias = node.path("alias").asText();
-                    SyntaxTrees.replaceCall(node, "xor", SyntaxTrees.listArguments(node));
-                    node.put("is_operator", false).put("alias", alias);
-                  }
-                });
-            results.add(tryBind(trees.formatQuery(copy)).isPresent());
-          }
-        });
-    return results;
-  }
-
-  /** DuckDB binds an equality of any two types, so the probes have an inequality in its place. */
-  private boolean acceptsTemporalType(List<Occurrence> occurrences) {
-    List<String> probes =
-        Stream.of("DATE", "TIMESTAMP", "TIME")
-            .map(typeName -> createProbe(occurrences, typeName))
-            .filter(probe -> tryBind(probe).isPresent())
-            .toList();
-    return !probes.isEmpty()
-        && (probes.stream().anyMatch(this::bindsWithoutEqualities)
-            || !bindsWithoutEqualities(createProbe(occurrences, INTEGER)));
-  }
-
-  private boolean bindsWithoutEqualities(String probe) {
-    return tryBind(
-            session.splitTokens(probe).stream()
-                .map(token -> EQUALITY_OPERATORS.contains(token.strip()) ? " < " : token)
-                .collect(Collectors.joining()))
-        .isPresent();
   }
 
   private String createProbe(List<Occurrence> occurrences, String typeName) {

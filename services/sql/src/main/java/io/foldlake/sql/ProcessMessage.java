@@ -41,7 +41,7 @@ sealed interface ProcessMessage {
   record ResultBatch(Bytes header) implements ProcessMessage {}
 
   /** Ends a query, with the uses that were inferred for its parameters. */
-  record Completion(List<ParameterUse> parameterUses) implements ProcessMessage {}
+  record Completion(List<ParameterDeclaration> parameterUses) implements ProcessMessage {}
 
   /** Ends a query or answers a request. An unexpected exception has no code. */
   record Failure(@Nullable ErrorCode code, String detail) implements ProcessMessage {

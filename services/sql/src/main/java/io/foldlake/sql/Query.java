@@ -188,13 +188,8 @@ final class Query {
       throw failure.createException();
     }
     sentBatches.checkReproduced();
-    var probe = new LargeValueProbe(catalog);
     return new QueryDescription(
-        resultSchema,
-        ((ProcessMessage.Completion) lastMessage)
-            .parameterUses().stream()
-                .map(use -> ParameterDeclaration.declareParameter(use, probe))
-                .toList());
+        resultSchema, ((ProcessMessage.Completion) lastMessage).parameterUses());
   }
 
   /** Returns the answer, if the request has one, and writes its body. Thread-safe. */

@@ -14,8 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,6 @@ final class QueryCatalog implements AutoCloseable {
   private final Map<String, BoundTable> tables = new HashMap<>();
   private final Map<String, BoundTable> tablesById = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
-  private final Set<String> referencedTableNames = ConcurrentHashMap.newKeySet();
   private @Nullable Long fixedTimeMillis;
   private boolean isClosed;
 
@@ -49,10 +46,6 @@ final class QueryCatalog implements AutoCloseable {
 
   SqlCounters getCounters() {
     return counters;
-  }
-
-  List<String> getReferencedTableNames() {
-    return List.copyOf(referencedTableNames);
   }
 
   /** Returns the table of that name, or else the only one whose name differs in case alone. */
@@ -176,7 +169,6 @@ final class QueryCatalog implements AutoCloseable {
     String[] nameAndId = ((String) getArgument(function, arguments, 0)).split("/", 2);
     String tableName = nameAndId[0];
     String tableId = nameAndId.length > 1 ? nameAndId[1] : null;
-    referencedTableNames.add(tableName);
     if (isSchemaOnly && function == TableFunction.READ_TABLE) {
       // The head is not needed, which saves a round trip to the coordinator.
       TableHandle handle = openTable(tableName);

@@ -56,6 +56,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every port of a secured cluster with no token, a wrong token and too few rights. */
 @Timeout(300)
@@ -278,14 +280,13 @@ class AccessControlTest {
     }
   }
 
-  private Connection connectJdbc(String parameters) throws SQLException {
+  private Connection connectJdbc(String urlFormat, String parameters) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:arrow-flight-sql://%s:%d?tlsRootCerts=%s&%s"
-            .formatted(
-                HOST,
-                cluster.getFlightPort(0),
-                URLEncoder.encode(cluster.credentials.getCaFile().toString(), UTF_8),
-                parameters));
+        urlFormat.formatted(
+            HOST,
+            cluster.getFlightPort(0),
+            URLEncoder.encode(cluster.credentials.getCaFile().toString(), UTF_8),
+            parameters));
   }
 
   private static List<String> readColumn(ResultSet rows, String column) throws SQLException {
@@ -298,10 +299,15 @@ class AccessControlTest {
     }
   }
 
-  @Test
-  void restrictsSqlToReadableTables() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:foldlake://%s:%d?caFile=%s&%s",
+        "jdbc:arrow-flight-sql://%s:%d?jvmTimeZone=UTC&tlsRootCerts=%s&%s"
+      })
+  void restrictsSqlToReadableTables(String urlFormat) throws SQLException {
     for (String parameters : List.of("token=" + readToken, "user=any&password=" + readToken)) {
-      try (Connection connection = connectJdbc(parameters);
+      try (Connection connection = connectJdbc(urlFormat, parameters);
           Statement statement = connection.createStatement()) {
         assertThat(readColumn(statement.executeQuery("FROM SHARED_A"), "value"))
             .containsExactly("a");
@@ -332,7 +338,7 @@ class AccessControlTest {
         List.of("", "token=garbage", "user=any&password=" + wrongTokens.get(1))) {
       assertThatThrownBy(
               () -> {
-                try (Connection connection = connectJdbc(parameters);
+                try (Connection connection = connectJdbc(urlFormat, parameters);
                     Statement statement = connection.createStatement()) {
                   statement.executeQuery("SELECT 1").close();
                 }

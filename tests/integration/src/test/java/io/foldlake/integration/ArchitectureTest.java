@@ -105,6 +105,7 @@ class ArchitectureTest {
                   "sql",
                   "gateway")),
           entry("client", Set.of()),
+          entry("jdbc", Set.of("client")),
           entry("benchmarks", Set.of("client")),
           entry("transfer", Set.of("client")),
           entry("cli", Set.of("transfer", "client", "benchmarks", "node", "security")));

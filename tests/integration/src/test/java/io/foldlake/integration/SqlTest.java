@@ -37,7 +37,8 @@ class SqlTest extends RunningClusterTest {
       Pattern.compile("```sql\n(.*?);\n(.*?)```", Pattern.DOTALL);
 
   static String formatJdbcUrl(String endpoint) {
-    return endpoint.replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
+    return endpoint.replace("grpc:", "jdbc:arrow-flight-sql:")
+        + "?useEncryption=false&jvmTimeZone=UTC&shortParameters=true";
   }
 
   private Connection openConnection() throws SQLException {

@@ -26,10 +26,14 @@ import java.util.Arrays;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TimeZone;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.flight.FlightCallHeaders;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.HeaderCallOption;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
@@ -44,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parameter and result values on their way through the stock Flight SQL JDBC driver. */
 @Timeout(300)
@@ -193,8 +196,6 @@ class SqlValuesTest {
             65_537,
             1L,
             (1L << 32) + 1,
-            Long.MAX_VALUE,
-            Long.MIN_VALUE,
             1.5f,
             1.0,
             1.5,
@@ -211,11 +212,20 @@ class SqlValuesTest {
       compareColumns(
           assertions, "numbers", List.of("i8", "i16", "i32", "i64", "f", "d", "n12", "n38"), value);
     }
+    for (long value : List.of(Long.MAX_VALUE, Long.MIN_VALUE)) {
+      compareColumns(assertions, "numbers", List.of("i8", "i16", "i32", "f", "d", "n12"), value);
+      compareWithLiterals(
+          assertions, "SELECT i64 < (?)::BIGINT, n38 < (?)::BIGINT FROM numbers", value, value);
+    }
     compareColumns(assertions, "numbers", List.of("i32", "i64", "f", "n12", "n38"), 4.1f);
-    compareColumns(assertions, "numbers", List.of("i8", "i32", "large_id"), LARGE_ID);
+    compareColumns(assertions, "numbers", List.of("i8", "i32"), LARGE_ID);
     compareColumns(assertions, "numbers", List.of("large_id"), 1);
-    compareColumns(
-        assertions, "numbers", List.of("n12", "large_sum"), new BigDecimal("12345678901234567.89"));
+    compareColumns(assertions, "numbers", List.of("n12"), new BigDecimal("12345678901234567.89"));
+    compareWithLiterals(
+        assertions,
+        "SELECT large_id = ?::BIGINT, large_sum = ?::DECIMAL(38,2) FROM numbers ORDER BY ALL",
+        LARGE_ID,
+        new BigDecimal("12345678901234567.89"));
     assertions.assertAll();
   }
 
@@ -293,13 +303,17 @@ class SqlValuesTest {
         assertions, "SELECT count(*) FROM at_time('numbers', ?) WHERE i64 >= ?", now, 1.5);
     compareWithLiterals(
         assertions,
-        "SELECT i8 FROM changes('numbers', ? - 1, ?) WHERE large_id = ?",
+        "SELECT i8 FROM changes('numbers', ? - 1, ?) WHERE large_id = ?::BIGINT",
         1,
         null,
         LARGE_ID);
     compareWithLiterals(assertions, "FROM range(?, ?)", 2, 5L);
     compareWithLiterals(
-        assertions, "SELECT n12 * ?, i64 + ?, i32 / ? FROM numbers ORDER BY ALL", 1.25, 0.5, 2);
+        assertions,
+        "SELECT n12 * ?, i64 + ?, i32 / ?::INTEGER FROM numbers ORDER BY ALL",
+        1.25,
+        0.5,
+        2);
     compareWithLiterals(assertions, "SELECT i8 FROM numbers WHERE i32 > ? + 1 ORDER BY ALL", 0.5);
     compareWithLiterals(
         assertions,
@@ -312,7 +326,9 @@ class SqlValuesTest {
     compareWithLiterals(
         assertions, "SELECT i8 FROM numbers ORDER BY ALL LIMIT ? OFFSET ?", Long.MAX_VALUE, 2);
     compareWithLiterals(
-        assertions, "SELECT x FROM (SELECT large_id AS x FROM numbers) WHERE x = ?", LARGE_ID);
+        assertions,
+        "SELECT x FROM (SELECT large_id AS x FROM numbers) WHERE x = ?::BIGINT",
+        LARGE_ID);
     compareWithLiterals(assertions, "SELECT count(*) FROM numbers HAVING sum(i32) >= ?", 302.5);
     compareWithLiterals(
         assertions,
@@ -321,12 +337,17 @@ class SqlValuesTest {
     compareWithLiterals(
         assertions, "SELECT ?, ?::BIGINT + i64 FROM numbers ORDER BY ALL", "text", LARGE_ID);
     assertions.assertAll();
-    assertThat(runQuery("SELECT i8 FROM numbers WHERE $1 IS NULL OR large_id = $1", LARGE_ID))
+    assertThat(
+            runQuery(
+                "SELECT i8 FROM numbers WHERE $1::BIGINT IS NULL OR large_id = $1::BIGINT",
+                LARGE_ID))
         .containsExactly("2");
   }
 
   @Test
   void refusesParametersThatMayBeRounded() {
+    assertThatThrownBy(() -> runQuery("FROM numbers WHERE large_id = ?", LARGE_ID))
+        .hasStackTraceContaining("?::BIGINT");
     assertThatThrownBy(() -> runQuery("SELECT i64 + ? FROM numbers", LARGE_ID))
         .hasStackTraceContaining("?::BIGINT");
     assertThatThrownBy(
@@ -357,10 +378,16 @@ class SqlValuesTest {
     var assertions = new SoftAssertions();
     compareWithLiterals(
         assertions, "SELECT max(day - ?::DATE), max(day - ?::INTEGER) FROM times", date, 3);
-    compareWithLiterals(assertions, "SELECT day FROM times WHERE day > DATE '2027-01-03' - ?", 2);
-    compareWithLiterals(assertions, "SELECT day FROM times WHERE day = DATE '2027-01-03' - ?", 2);
     compareWithLiterals(
-        assertions, "SELECT i32 + ? FROM numbers WHERE i32 = ? + 1 LIMIT ? + 1", 0.5, 1, 1);
+        assertions, "SELECT day FROM times WHERE day > DATE '2027-01-03' - ?::INTEGER", 2);
+    compareWithLiterals(
+        assertions, "SELECT day FROM times WHERE day = DATE '2027-01-03' - ?::INTEGER", 2);
+    compareWithLiterals(
+        assertions,
+        "SELECT i32 + ? FROM numbers WHERE i32 = ?::INTEGER + 1 LIMIT ? + 1",
+        0.5,
+        1,
+        1);
     compareWithLiterals(
         assertions,
         "SELECT sum(i32 // ?::BIGINT), sum(i32 // ?), sum(large_id) > ? FROM numbers",
@@ -387,51 +414,87 @@ class SqlValuesTest {
         .hasStackTraceContaining("?::TIMESTAMPTZ");
   }
 
-  /** The property {@code timeZone} defaults to the time zone of the JVM. */
   @Test
-  @ExpectedToFail(
-      value = "K9: the JDBC driver adds the offset of its time zone",
-      withExceptions = AssertionError.class)
-  void keepsInstantOfClientOutsideUtc() throws SQLException {
-    var properties = new Properties();
-    properties.setProperty("timeZone", "Europe/Berlin");
-    try (Connection zoned =
-            DriverManager.getConnection(
-                SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()), properties);
-        PreparedStatement statement =
-            zoned.prepareStatement("SELECT day FROM times WHERE zoned_second = ?")) {
-      statement.setTimestamp(1, parseTimestamp("2027-01-02T00:00:00Z"));
-      assertThat(SqlTest.readRows(statement.executeQuery())).hasSize(1);
+  void refusesWhatTheUrlDoesNotDeclareSafe() throws SQLException {
+    String url = SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()).replaceFirst("&.*", "");
+    Timestamp time = parseTimestamp("2027-01-02T00:00:00.0004Z");
+    try (Connection plain = DriverManager.getConnection(url);
+        Connection utc = DriverManager.getConnection(url + "&jvmTimeZone=UTC")) {
+      for (String column : List.of("zoned_second", "local_microsecond", "TIME '12:00'")) {
+        assertThatThrownBy(() -> SqlTest.runQuery(plain, "SELECT " + column + " FROM times"))
+            .hasStackTraceContaining("jvmTimeZone=UTC")
+            .hasStackTraceContaining("jdbc:foldlake://");
+      }
+      String timeQuery = "SELECT day FROM times WHERE zoned_microsecond = ?";
+      assertThatThrownBy(() -> runStatement(plain.prepareStatement(timeQuery), time))
+          .hasStackTraceContaining("jvmTimeZone=UTC");
+      Map.of(
+              timeQuery,
+              time,
+              "FROM numbers WHERE large_id = ?::BIGINT",
+              1.5,
+              "FROM numbers WHERE n12 = ?",
+              new BigDecimal("1.50000000000000000001"))
+          .forEach((sql, value) ->
+              assertThatThrownBy(() -> runStatement(utc.prepareStatement(sql), value), sql)
+                  .hasStackTraceContaining("shortParameters=true"));
+      assertThat(
+              runStatement(
+                  plain.prepareStatement("SELECT day FROM times WHERE day = ? AND 'a' = ?"),
+                  Date.valueOf("2027-01-02"),
+                  "a"))
+          .containsExactly("2027-01-02");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K10: the JDBC driver sends milliseconds",
-      withExceptions = AssertionError.class)
-  void keepsMicrosecondsOfTimestampParameter() throws SQLException {
-    assertThat(
-            runQuery(
-                "FROM times WHERE zoned_microsecond = ?",
-                parseTimestamp("2027-01-02T00:00:00.0004Z")))
-        .isEmpty();
+  void refusesResultsThatTheDriverChangesInUtc() throws SQLException {
+    for (String sql :
+        List.of(
+            "SET TimeZone = 'Asia/Tokyo'; SELECT zoned_second FROM times",
+            "SELECT 'a', NULL, [{'b': 1}], MAP {1: 2}, TIME '12:00:00.000001'",
+            "SELECT DATE '1582-10-14'",
+            "SELECT if(range = 20000, TIMESTAMPTZ '1500-01-01', NULL) FROM range(20001)",
+            "SELECT {'day': day} FROM times")) {
+      assertThatThrownBy(() -> runQuery(sql), sql).hasStackTraceContaining("cast it to VARCHAR");
+    }
+    assertThat(runQuery("SELECT -9999999, DATE '1582-10-15', TIME '12:00:00.001', NULL::DATE"))
+        .hasSize(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K10: the JDBC driver converts with longValue",
-      withExceptions = AssertionError.class)
-  void keepsFractionOfParameterThatIsDeclaredBigint() throws SQLException {
+  void acceptsJavaClientsThatReadArrowVectors() throws Exception {
+    var headers = new FlightCallHeaders();
+    headers.insert("arrow-vectors", "true");
+    String sql = "SELECT i8, TIMESTAMP '1500-01-01' AS time FROM numbers WHERE large_id = ?";
+    var ownSchema = new Schema(List.of(Field.nullable("id", new ArrowType.Int(64, true))));
+    try (var flight =
+        new FlightSqlClient(
+            FlightClient.builder(
+                    client.getAllocator(), new Location(cluster.getEndpoints().getFirst()))
+                .build())) {
+      for (boolean hasHeader : List.of(true, false)) {
+        try (var statement =
+            hasHeader ? flight.prepare(sql, new HeaderCallOption(headers)) : flight.prepare(sql)) {
+          statement.setParameters(
+              ArrowValues.createBatch(
+                  hasHeader ? statement.getParameterSchema() : ownSchema,
+                  List.of(List.of(LARGE_ID)),
+                  client.getAllocator()));
+          try (var rows =
+              flight.getStream(statement.execute().getEndpoints().getFirst().getTicket())) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getRoot().contentToTSVString())
+                .isEqualTo("i8\ttime\n2\t1500-01-01T00:00\n");
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsFractionOfParameterThatIsComparedWithBigint() throws SQLException {
     assertThat(runQuery("FROM numbers WHERE large_id = ?", 1.5)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K10: the JDBC driver converts with doubleValue",
-      withExceptions = AssertionError.class)
-  void keepsDigitsOfDecimalParameterBeyondDouble() throws SQLException {
-    assertThat(runQuery("FROM numbers WHERE n12 = ?", new BigDecimal("1.50000000000000000001")))
-        .isEmpty();
   }
 
   private String readObject(String sql) throws SQLException {
@@ -607,7 +670,7 @@ class SqlValuesTest {
   }
 
   @Test
-  void refusesWholeNumberOnlyIfItsTypeReachesDivision() throws SQLException {
+  void refusesWholeNumberWithoutCastBesideDivision() throws SQLException {
     var assertions = new SoftAssertions();
     for (String sql :
         List.of(
@@ -619,9 +682,9 @@ class SqlValuesTest {
           .assertThatThrownBy(() -> runQuery(sql, 2.0), sql)
           .hasStackTraceContaining("?::DOUBLE");
     }
-    compareWithLiterals(assertions, "SELECT i32 // 2, i64 * ? AS x FROM numbers ORDER BY ALL", 2);
     compareWithLiterals(
-        assertions, "SELECT 7 // (SELECT count(*) FROM numbers WHERE i64 * ? > 3)", 2);
+        assertions, "SELECT i32 // 2, i64 * ?::INTEGER AS x FROM numbers ORDER BY ALL", 2);
+    compareWithLiterals(assertions, "SELECT 7 // (SELECT count(*) FROM numbers WHERE i64 > ?)", 2);
     assertions.assertAll();
   }
 

@@ -43,7 +43,9 @@ public final class ClusterActions {
         "connected",
         context.nodes().canServeClients(),
         "suspected_nodes",
-        context.nodes().getSuspectedNodeIds());
+        context.nodes().getSuspectedNodeIds(),
+        "release",
+        NodeVersion.LOCAL.release());
   }
 
   private Object describeCluster(JsonRequest request) {

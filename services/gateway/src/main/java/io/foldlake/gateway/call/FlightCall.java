@@ -45,6 +45,7 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
   private static final int SMALL_MESSAGE_PREFETCH_COUNT = 32;
 
   private final ServerCall<InputStream, InputStream> call;
+  private final Metadata requestHeaders;
   private final Caller caller;
   private final CallAdmission admission;
   private final GatewayCounters counters;
@@ -71,11 +72,13 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
 
   private FlightCall(
       ServerCall<InputStream, InputStream> call,
+      Metadata requestHeaders,
       Caller caller,
       GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
     this.call = call;
+    this.requestHeaders = requestHeaders;
     this.caller = caller;
     this.admission = context.admission();
     this.counters = context.counters();
@@ -99,7 +102,7 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
     FlightCall started;
     try {
       Caller caller = context.admission().authenticateCall(headers, !isOnEventLoop());
-      started = new FlightCall(call, caller, context, defaultErrorCode, starter);
+      started = new FlightCall(call, headers, caller, context, defaultErrorCode, starter);
       context.admission().admitCall(started);
     } catch (RuntimeException e) {
       countCapacityRefusal(context.counters(), e);
@@ -124,6 +127,10 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
 
   SocketAddress getRemoteAddress() {
     return requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+  }
+
+  public Metadata getRequestHeaders() {
+    return requestHeaders;
   }
 
   String getTokenId() {

@@ -7,13 +7,17 @@ import com.google.protobuf.Message;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.gateway.call.CallListener;
 import io.foldlake.gateway.call.FlightCall;
+import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.gateway.call.PermittedTables;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.QueryDescription;
+import io.foldlake.sql.QueryParameter;
 import io.foldlake.sql.SqlEngine;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -110,18 +114,55 @@ public final class FlightSqlService {
   public CallListener startGet(FlightCall call, ByteString ticket) {
     Any command = parseCommand(ticket);
     SqlStatement statement = findStatement(command);
-    var sender = new SqlResultSender(call, statement);
     if (statement == null) {
-      new SqlMetadata(getReadableTables()).sendResult(command, sender);
+      new SqlMetadata(getReadableTables()).sendResult(command, new SqlResultSender(call, null));
       call.finishCall();
       return CallListener.NONE;
     }
+    return sendResult(call, statement);
+  }
+
+  private CallListener sendResult(FlightCall call, SqlStatement statement) {
+    var sender = new SqlResultSender(call, statement);
     return followQuery(
         call,
         engine.executeQuery(
             getReadableTables(), statement.sql(), statement.getBoundParameters(), sender),
         sender::signalReadiness,
         _ -> {});
+  }
+
+  /** Serves the JSON ticket {@code query}, which needs one call for a statement with parameters. */
+  public CallListener startQuery(FlightCall call, JsonRequest request) {
+    request.allowFields("sql", "parameters");
+    List<QueryParameter> parameters =
+        request.getObjects("parameters").stream().map(JsonParameters::parseParameter).toList();
+    return sendResult(call, new SqlStatement(getSql(request), parameters, List.of(), null, null));
+  }
+
+  /** Serves the JSON ticket {@code describe_query} with a result that has no rows. */
+  public CallListener describeQuery(FlightCall call, JsonRequest request) {
+    String sql = getSql(request.allowFields("sql"));
+    return followQuery(
+        call,
+        engine.describeQuery(getReadableTables(), sql, null),
+        () -> {},
+        description -> {
+          Schema parameters =
+              new SqlStatement(sql, null, description.parameters(), null, null)
+                  .createParameterSchema();
+          new SqlResultSender(call, null)
+              .sendSchema(
+                  new Schema(
+                      description.resultSchema().getFields(),
+                      Map.of(
+                          "parameter_schema",
+                          Base64.getEncoder().encodeToString(parameters.serializeAsMessage()))));
+        });
+  }
+
+  private static String getSql(JsonRequest request) {
+    return JsonRequest.requireField("sql", request.findString("sql"));
   }
 
   public CallListener startPut(FlightCall call, ByteString commandBytes) {
@@ -148,7 +189,13 @@ public final class FlightSqlService {
         engine.describeQuery(getReadableTables(), sql, null),
         () -> {},
         description -> {
-          var statement = new SqlStatement(sql, null, description.parameters(), null);
+          var statement =
+              new SqlStatement(
+                  sql,
+                  null,
+                  description.parameters(),
+                  JdbcGuard.parseHeaders(call.getRequestHeaders()),
+                  null);
           Any result =
               Any.pack(
                   FlightSql.ActionCreatePreparedStatementResult.newBuilder()
@@ -196,6 +243,7 @@ public final class FlightSqlService {
               unpackCommand(command, FlightSql.CommandStatementQuery.class).getQuery(),
               List.of(),
               List.of(),
+              null,
               null);
       case "CommandPreparedStatementQuery" ->
           SqlStatement.decodeHandle(

@@ -17,7 +17,6 @@ import io.foldlake.gateway.arrow.IpcMessage;
 import io.foldlake.gateway.call.CallListener;
 import io.foldlake.gateway.call.FlightCall;
 import io.foldlake.gateway.call.FlightData;
-import io.foldlake.sql.ParameterDeclaration;
 import io.foldlake.sql.QueryParameter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,16 +27,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives one row of parameter values, and answers with a statement handle that holds them. */
 final class SqlParameterReceiver implements CallListener {
-  private static final int MAX_PARAMETER_BYTES = 1 << 20;
+  static final int MAX_PARAMETER_BYTES = 1 << 20;
 
   private final FlightCall call;
   private final SqlStatement statement;
+  private @Nullable JdbcGuard guard;
   private @Nullable List<ArrowField> fields;
   private @Nullable List<QueryParameter> parameters;
 
   SqlParameterReceiver(FlightCall call, SqlStatement statement) {
     this.call = call;
     this.statement = statement;
+    this.guard = statement.guard();
   }
 
   @Override
@@ -63,10 +64,21 @@ final class SqlParameterReceiver implements CallListener {
     if (parameters != null || rows.rowCount() > 1) {
       throw FoldlakeException.invalidArgument("a query takes one row of parameters, but got more");
     }
+    // The JDBC driver always sends the declared schema.
+    if (!IntStream.range(0, rowFields.size())
+        .allMatch(index -> isDeclared(index, rowFields.get(index)))) {
+      guard = null;
+    }
     parameters =
         IntStream.range(0, rowFields.size())
             .mapToObj(index -> readParameter(index, rowFields.get(index), rows.arrays().get(index)))
             .toList();
+  }
+
+  private boolean isDeclared(int index, ArrowField field) {
+    return index < statement.declarations().size()
+        && field.name().equals(SqlStatement.getParameterName(index))
+        && field.type().equals(ArrowTypes.toArrowType(statement.selectParameterType(index)));
   }
 
   private QueryParameter readParameter(int index, ArrowField field, ArrowArray array) {
@@ -82,15 +94,9 @@ final class SqlParameterReceiver implements CallListener {
           "parameter=%s exceeds max_parameter_bytes=%d", field.name(), MAX_PARAMETER_BYTES);
     }
     Object value = ColumnValues.getValue(type, column, 0);
-    // A client that sends a schema of its own has chosen the type of the value.
-    if (index < statement.declarations().size()
-        && field.name().equals(SqlStatement.getParameterName(index))) {
-      ParameterDeclaration declaration = statement.declarations().get(index);
-      if (type.equals(declaration.createTransferType())) {
-        return declaration.convertValue(field.name(), value);
-      }
-    }
-    return QueryParameter.createParameter(type, value);
+    return guard == null
+        ? QueryParameter.createParameter(type, value)
+        : guard.convertParameter(field.name(), statement.declarations().get(index), value);
   }
 
   @Override
@@ -98,7 +104,7 @@ final class SqlParameterReceiver implements CallListener {
     ByteString result =
         FlightSql.DoPutPreparedStatementResult.newBuilder()
             .setPreparedStatementHandle(
-                new SqlStatement(statement.sql(), parameters, statement.declarations(), null)
+                new SqlStatement(statement.sql(), parameters, statement.declarations(), guard, null)
                     .encodeHandle())
             .build()
             .toByteString();

@@ -6,6 +6,7 @@ import io.foldlake.gateway.call.MessageSource;
 import io.foldlake.sql.ResultEncoder;
 import io.foldlake.sql.ResultSink;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class SqlResultSender implements ResultSink {
   private final FlightCall call;
   private final @Nullable SqlStatement statement;
+  private final @Nullable JdbcGuard guard;
+  private Schema resultSchema = new Schema(List.of());
   private volatile CompletableFuture<?> readiness = new CompletableFuture<>();
 
   /**
@@ -26,6 +29,7 @@ final class SqlResultSender implements ResultSink {
   SqlResultSender(FlightCall call, @Nullable SqlStatement statement) {
     this.call = call;
     this.statement = statement;
+    this.guard = statement == null ? null : statement.guard();
   }
 
   void signalReadiness() {
@@ -37,6 +41,10 @@ final class SqlResultSender implements ResultSink {
     if (statement != null) {
       statement.checkResultSchema(schema);
     }
+    if (guard != null) {
+      guard.checkSchema(schema);
+    }
+    resultSchema = schema;
     call.sendProtobuf(
         Flight.FlightData.newBuilder()
             .setDataHeader(
@@ -46,6 +54,9 @@ final class SqlResultSender implements ResultSink {
 
   @Override
   public CompletableFuture<?> sendBatch(ByteBuffer header, ByteBuffer body) {
+    if (guard != null) {
+      guard.checkBatch(resultSchema, header, body);
+    }
     call.sendProtobuf(
         Flight.FlightData.newBuilder()
             .setDataHeader(ByteString.copyFrom(header))

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnType;
 import io.foldlake.sql.ParameterDeclaration;
 import io.foldlake.sql.QueryParameter;
 import java.io.IOException;
@@ -24,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters null until they are bound
  * @param declarations of the parameters of a prepared statement, and otherwise empty
+ * @param guard null unless the client can be Arrow's JDBC driver
  * @param resultSchemaHash in the ticket of a prepared statement, of the columns that were announced
  */
 record SqlStatement(
     String sql,
     @Nullable List<QueryParameter> parameters,
     List<ParameterDeclaration> declarations,
+    @Nullable JdbcGuard guard,
     @Nullable Integer resultSchemaHash) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -44,7 +47,7 @@ record SqlStatement(
 
   /** The JDBC driver reads the rows by the positions of the columns in {@code resultSchema}. */
   SqlStatement withResultSchema(Schema resultSchema) {
-    return new SqlStatement(sql, parameters, List.of(), hashSchema(resultSchema));
+    return new SqlStatement(sql, parameters, List.of(), guard, hashSchema(resultSchema));
   }
 
   void checkResultSchema(Schema resultSchema) {
@@ -66,13 +69,17 @@ record SqlStatement(
     return "$" + (index + 1);
   }
 
+  ColumnType selectParameterType(int index) {
+    ParameterDeclaration declaration = declarations.get(index);
+    return guard == null ? declaration.parseType() : JdbcParameters.selectTransferType(declaration);
+  }
+
   Schema createParameterSchema() {
     return new Schema(
         IntStream.range(0, declarations.size())
             .mapToObj(index ->
                 Field.nullable(
-                    getParameterName(index),
-                    ArrowTypes.toArrowType(declarations.get(index).createTransferType())))
+                    getParameterName(index), ArrowTypes.toArrowType(selectParameterType(index))))
             .toList());
   }
 

@@ -1,0 +1,257 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.sql.Time;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TimeZone;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Dates and times in the {@code jdbc:foldlake://} driver, with the JVM in several time zones. */
+@Isolated
+@SuppressWarnings("JavaUtilDate")
+class JdbcTimesTest extends JdbcClusterTest {
+  static final List<String> ZONES =
+      List.of("UTC", "Europe/Berlin", "America/New_York", "Asia/Kathmandu", "Pacific/Kiritimati");
+  private static final Instant NOON = Instant.parse("2027-07-01T12:00:00.000004Z");
+  private static final String LOCAL_NOON = "2027-07-01 12:00:00.000004";
+
+  private final TimeZone originalZone = TimeZone.getDefault();
+
+  @BeforeAll
+  void loadTable() {
+    createTable(
+        "times",
+        "id:int32,day:date,clock:time,local:timestamp[us],zoned:timestamp[us, tz=Asia/Tokyo]",
+        List.of(1, "2027-07-01", "12:00:00", "2027-07-01T12:00:00.000004", NOON.toString()),
+        List.of(2, "1500-01-01", "23:59:59.999", "1500-01-01T12:00:00", "1500-01-01T12:00:00Z"),
+        List.of(3, "1582-10-10", "00:00:00.000001", "2027-03-28T02:30:00", "2027-10-31T00:30:00Z"),
+        List.of(4, "2018-11-04", "00:00:00", "1969-12-31T23:59:59.999999", "2027-10-31T01:30:00Z"));
+  }
+
+  @AfterEach
+  void restoreZone() {
+    TimeZone.setDefault(originalZone);
+  }
+
+  private static void setJvmZone(String zone) {
+    TimeZone.setDefault(TimeZone.getTimeZone(zone));
+  }
+
+  private static Calendar createCalendar(String zone) {
+    // This locale has the Buddhist calendar, of which only the zone may be used.
+    return Calendar.getInstance(TimeZone.getTimeZone(zone), Locale.of("th", "TH"));
+  }
+
+  private List<String> findIds(String condition, Object... values) throws SQLException {
+    return runQuery("SELECT id FROM times WHERE " + condition + " ORDER BY id", values);
+  }
+
+  @ParameterizedTest
+  @FieldSource("ZONES")
+  void keepsInstantOfClientOutsideUtc(String zone) throws SQLException {
+    setJvmZone(zone);
+    for (String prefix : List.of("", "SET TimeZone = 'America/Los_Angeles'; ")) {
+      try (Connection connection = openConnection()) {
+        ResultSet row =
+            readFirstRow(
+                connection,
+                prefix + "FROM times WHERE zoned = ? AND local = ? AND day = ? AND clock = ?",
+                Timestamp.from(NOON),
+                Timestamp.valueOf(LOCAL_NOON),
+                Date.valueOf("2027-07-01"),
+                Time.valueOf("12:00:00"));
+        assertThat(row.getTimestamp("zoned").toInstant()).isEqualTo(NOON);
+        assertThat(row.getObject("zoned", Instant.class)).isEqualTo(NOON);
+        assertThat(row.getString("zoned"))
+            .isEqualTo(prefix.isEmpty() ? LOCAL_NOON + "+00" : "2027-07-01 05:00:00.000004-07");
+        assertThat(row.getObject("local")).isEqualTo(Timestamp.valueOf(LOCAL_NOON));
+        assertThat(row.getObject("day")).isEqualTo(Date.valueOf("2027-07-01"));
+        assertThat(row.getObject("clock")).isEqualTo(Time.valueOf("12:00:00"));
+        assertThat(row.getDate("zoned").toLocalDate())
+            .isEqualTo(LocalDate.ofInstant(NOON, ZoneId.of(zone)));
+        assertThatThrownBy(() -> row.getObject("local", Instant.class))
+            .hasMessageContaining("no time zone");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("ZONES")
+  void usesTheZoneOfACalendar(String zone) throws SQLException {
+    setJvmZone(zone);
+    Calendar tokyo = createCalendar("Asia/Tokyo");
+    var local = Timestamp.from(Instant.parse("2027-07-01T03:00:00.000004Z"));
+    var day = new Date(Instant.parse("2027-06-30T15:00:00Z").toEpochMilli());
+    var clock = new Time(3 * 3_600_000);
+    try (Connection connection = openConnection()) {
+      PreparedStatement statement =
+          connection.prepareStatement(
+              "FROM times WHERE zoned = ? AND local = ? AND day = ? AND clock = ?");
+      statement.setTimestamp(1, Timestamp.from(NOON), tokyo);
+      statement.setTimestamp(2, local, tokyo);
+      statement.setDate(3, day, tokyo);
+      statement.setTime(4, clock, tokyo);
+      ResultSet row = statement.executeQuery();
+      assertThat(row.next()).isTrue();
+      assertThat(row.getTimestamp("zoned", tokyo).toInstant()).isEqualTo(NOON);
+      assertThat(row.getTimestamp("local", tokyo)).isEqualTo(local);
+      assertThat(row.getDate("day", tokyo)).isEqualTo(day);
+      assertThat(row.getTime("clock", tokyo)).isEqualTo(clock);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("ZONES")
+  void keepsValuesBeforeTheGregorianCalendar(String zone) throws SQLException {
+    setJvmZone(zone);
+    Instant instant = Instant.parse("1500-01-01T12:00:00Z");
+    try (Connection connection = openConnection()) {
+      ResultSet row =
+          readFirstRow(
+              connection,
+              "FROM times WHERE day = ? AND local = ? AND zoned = ?",
+              Date.valueOf("1500-01-01"),
+              Timestamp.valueOf("1500-01-01 12:00:00"),
+              Timestamp.from(instant));
+      assertThat(row.getDate("day")).hasToString("1500-01-01");
+      assertThat(row.getTimestamp("local")).hasToString("1500-01-01 12:00:00.0");
+      assertThat(row.getTimestamp("zoned").toInstant()).isEqualTo(instant);
+    }
+    assertThatThrownBy(() -> findIds("day = ?", Date.valueOf("1500-02-29")))
+        .isInstanceOf(SQLDataException.class);
+  }
+
+  @Test
+  void keepsValuesInGapsAndOverlaps() throws SQLException {
+    setJvmZone("Europe/Berlin");
+    assertThat(findIds("zoned = ?", Timestamp.from(Instant.parse("2027-10-31T00:30:00Z"))))
+        .containsExactly("3");
+    assertThat(findIds("zoned = ?", Timestamp.from(Instant.parse("2027-10-31T01:30:00Z"))))
+        .containsExactly("4");
+    var skippedTime = LocalDateTime.parse("2027-03-28T02:30");
+    try (Connection connection = openConnection()) {
+      ResultSet row = readFirstRow(connection, "FROM times WHERE local = ?", skippedTime);
+      assertThat(row.getObject("local")).isEqualTo(skippedTime);
+      assertThat(row.getObject("day")).isEqualTo(LocalDate.of(1582, 10, 10));
+      assertThat(row.getObject("clock")).isEqualTo(LocalTime.ofNanoOfDay(1000));
+      assertThat(row.getTimestamp("local", createCalendar("UTC")).toInstant())
+          .isEqualTo("2027-03-28T02:30:00Z");
+      assertThatThrownBy(() -> row.getTimestamp("local")).hasMessageContaining("LocalDateTime");
+      assertThatThrownBy(() -> row.getDate("day")).hasMessageContaining("LocalDate");
+      assertThatThrownBy(() -> row.getTime("clock")).hasMessageContaining("LocalTime");
+      // This day has no midnight there.
+      setJvmZone("America/Sao_Paulo");
+      assertThat(readFirstRow(connection, "FROM times WHERE id = 4").getDate("day"))
+          .hasToString("2018-11-04");
+    }
+  }
+
+  @Test
+  void keepsMicrosecondsAndNanosecondsOfParameters() throws SQLException {
+    setJvmZone("America/New_York");
+    for (int nanos : List.of(-1000, -400, -1, 1, 400, 1000)) {
+      Instant instant = NOON.plusNanos(nanos);
+      LocalDateTime local = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+      for (var operand :
+          List.of(
+              Map.entry("zoned", instant),
+              Map.entry("zoned", Timestamp.from(instant)),
+              Map.entry("local", local),
+              Map.entry("local", Timestamp.valueOf(local)),
+              Map.entry("clock", LocalTime.NOON.plusNanos(nanos)))) {
+        for (String operator : List.of("=", "<", "<=", ">", ">=")) {
+          assertThat(
+                  findIds(
+                      "id < 2 AND " + operand.getKey() + " " + operator + " ?", operand.getValue()))
+              .as("%s %s", operator, operand)
+              .hasSize(operator.startsWith(nanos > 0 ? "<" : ">") ? 1 : 0);
+          assertThat(
+                  findIds("id < 2 AND ? " + operator + " " + operand.getKey(), operand.getValue()))
+              .as("%s %s", operand, operator)
+              .hasSize(operator.startsWith(nanos > 0 ? ">" : "<") ? 1 : 0);
+        }
+      }
+    }
+  }
+
+  @Test
+  void comparesTimestampsOfDifferentPrecisions() throws SQLException {
+    assertThat(findIds("zoned BETWEEN ? AND ?", NOON.minusNanos(1), NOON.plusNanos(1)))
+        .containsExactly("1");
+    assertThat(findIds("zoned BETWEEN ? AND ?", NOON.plusNanos(1), NOON.plusNanos(1001))).isEmpty();
+    assertThat(findIds("zoned NOT BETWEEN ? AND ?", NOON.minusNanos(1001), NOON.minusNanos(1)))
+        .hasSize(4);
+    assertThat(findIds("local < ?", LocalDateTime.parse("2000-01-01T00:00:00.000000001")))
+        .containsExactly("2", "4");
+    createTable("nanos", "id:timestamp[ns, tz=UTC]", List.of(NOON.plusNanos(1).toString()));
+    assertThat(
+            runQuery(
+                "SELECT id > ?, id = ?, id = ? FROM nanos",
+                NOON,
+                NOON,
+                Timestamp.from(NOON.plusNanos(1))))
+        .containsExactly("true, false, true");
+  }
+
+  @Test
+  void resolvesTimestampByItsUseOrRefusesIt() throws SQLException {
+    setJvmZone("Europe/Berlin");
+    Timestamp local = Timestamp.valueOf(LOCAL_NOON);
+    Timestamp zoned = Timestamp.from(NOON);
+    assertThat(
+            findIds(
+                "id = ? + 1 AND local BETWEEN ? AND ? AND zoned IN (?, ?)",
+                0,
+                local,
+                local,
+                zoned,
+                zoned))
+        .containsExactly("1");
+    assertThat(findIds("day = ?", Timestamp.valueOf("2027-07-01 00:00:00"))).containsExactly("1");
+    assertThat(findIds("? IS NULL OR local = ?", local, local)).containsExactly("1");
+    assertThat(findIds("local = ?::TIMESTAMP + INTERVAL 0 DAY", local)).containsExactly("1");
+    Timestamp now = Timestamp.from(Instant.now());
+    assertThat(
+            runQuery(
+                "SELECT id FROM at_time('times', ?) WHERE local = ? AND now() > '2000-01-01'",
+                now,
+                local))
+        .containsExactly("1");
+    assertThat(runQuery("SELECT id FROM changes('times', ?, ?) WHERE local = ?", 0, now, local))
+        .containsExactly("1");
+    for (String condition :
+        List.of(
+            "local = ? + INTERVAL 0 DAY",
+            "local = $1 OR zoned = $1",
+            "zoned = $1 OR local = $1",
+            "zoned = (SELECT ?)",
+            "zoned > date_trunc('hour', ?)",
+            "zoned > time_bucket(INTERVAL 1 HOUR, ?)")) {
+      assertThatThrownBy(() -> findIds(condition, local), condition)
+          .hasMessageContaining("?::TIMESTAMPTZ");
+    }
+  }
+}
