@@ -13,7 +13,8 @@ INSERT INTO parcels (id, label, document, photo, tags, stops, details) VALUES
    array_fill(7, ARRAY[550]), to_jsonb(repeat('j', 2100)));
 DELETE FROM parcels WHERE id = 4;
 UPDATE parcels SET label = 'updated', charge = 9999999999.99 WHERE id = 5;
--- Debezium sends placeholders for the large values of both updates.
+-- Debezium sends placeholders for the large values of this update.
 UPDATE parcels SET weight = 2 WHERE id = 6;
+ALTER TABLE parcels REPLICA IDENTITY FULL;
 UPDATE parcels SET id = 7 WHERE id = 6;
 INSERT INTO parcels (id, label) VALUES (8, 'last');

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableSummary;
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -132,7 +131,7 @@ class DebeziumImportTest extends RunningClusterTest {
         directory,
         "moved",
         "{\"op\":\"c\",\"after\":{\"id\":1,\"note\":\"kept\"}}",
-        "{\"op\":\"u\",\"before\":{\"id\":1},\"after\":{\"id\":2,\"note\":\"__debezium_unavailable_value\","
+        "{\"op\":\"u\",\"before\":{\"id\":1},\"after\":{\"id\":2,\"note\":\"kept\","
             + "\"amount\":12345678901234567890.12,\"weight\":-0.0}}");
     assertThat(cluster.runCommand("scan", "moved", "--format", "jsonl").strip())
         .isEqualTo(
@@ -180,7 +179,9 @@ class DebeziumImportTest extends RunningClusterTest {
       postgres.runScript(Files.readString(RESOURCES.resolve("setup.sql")));
       List<Process> pipeline =
           ProcessBuilder.startPipeline(
-              List.of(prepareDebezium(postgres, hasSchemas), prepareImport(table, "/dev/stdin")));
+              List.of(
+                  postgres.prepareDebezium("converter.schemas.enable=" + hasSchemas),
+                  prepareImport(table, "/dev/stdin")));
       try {
         ProcessCluster.waitUntil(() -> hasRow(table, 2));
         postgres.runScript(Files.readString(RESOURCES.resolve("changes.sql")));
@@ -193,26 +194,5 @@ class DebeziumImportTest extends RunningClusterTest {
       String rows = postgres.runScript(Files.readString(RESOURCES.resolve("export.sql")));
       assertRows(table, Files.writeString(directory.resolve("rows.jsonl"), rows), hasSchemas);
     }
-  }
-
-  private static ProcessBuilder prepareDebezium(PostgresServer postgres, boolean hasSchemas)
-      throws IOException {
-    Path target = ProcessCluster.PROJECT_ROOT.resolve("tests/engine/debezium/target");
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin/java").toString(),
-            "-cp",
-            target.resolve("classes")
-                + File.pathSeparator
-                + Files.readString(target.resolve("classpath.txt")),
-            "io.foldlake.engines.debezium.EventPrinter",
-            "database.hostname=127.0.0.1",
-            "database.port=" + postgres.getPort(),
-            "database.user=" + PostgresServer.USER,
-            "database.dbname=postgres",
-            "skipped.operations=none",
-            "provide.transaction.metadata=true",
-            "heartbeat.interval.ms=1000",
-            "converter.schemas.enable=" + hasSchemas)
-        .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 }

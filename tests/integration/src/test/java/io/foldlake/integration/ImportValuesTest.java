@@ -8,12 +8,12 @@ import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableSummary;
-import io.foldlake.transfer.DebeziumOptions;
-import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.FileExport;
-import io.foldlake.transfer.FileFormat;
 import io.foldlake.transfer.FileImport;
-import io.foldlake.transfer.ImportOptions;
+import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.options.DebeziumOptions.AmbiguousNullAction;
+import io.foldlake.transfer.options.FileFormat;
+import io.foldlake.transfer.options.ImportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -268,78 +268,33 @@ class ImportValuesTest extends RunningClusterTest {
     assertThat(readColumn("unrecorded", "id")).isEmpty();
   }
 
-  /** Returns an event of PostgreSQL in a transaction of its own at {@code lsn}. */
-  private static String buildOrderedEvent(char operation, int lsn, int id, String value) {
-    return "{'op':'%c','source':{'lsn':%d,'sequence':'[\\'%2$d\\',\\'%2$d\\']'},'%s':{'id':%d,'value':'%s'}}"
-        .formatted(operation, lsn, operation == 'd' ? "before" : "after", id, value);
-  }
-
-  private static String buildKeyChange(int lsn, int oldId, int newId) {
-    return buildOrderedEvent('d', lsn, oldId, "")
-        + "\n"
-        + buildOrderedEvent('c', lsn, newId, "__debezium_unavailable_value");
-  }
-
   @Test
-  void replaysAKeyChangeWhoseOldKeyHasAnotherRow() throws IOException {
-    createTable("reused", ArrowType.Utf8.INSTANCE);
-    String changes = buildKeyChange(2, 1, 2) + "\n" + buildOrderedEvent('c', 3, 1, "other");
-    importLines("reused", ALL_EVENTS, buildOrderedEvent('c', 1, 1, "moved"), changes);
-    importLines("reused", ALL_EVENTS, changes);
-    assertThat(readColumn("reused", "value")).containsExactly("other", "moved");
+  void recognizesAConfiguredPlaceholder() throws IOException {
+    createTable("configured", ArrowType.Binary.INSTANCE);
+    importLines("configured", ALL_EVENTS, "{'op':'c','after':{'id':1,'value':'AAEC'}}");
+    var options = new DebeziumOptions(List.of(), null, false, false, null, false, null, "hex:cafe");
+    importLines("configured", options, "{'op':'u','after':{'id':1,'value':'yv4='}}");
+    assertThat(readColumn("configured", "value")).containsExactly("AAEC");
   }
 
+  /**
+   * PostgreSQL keeps the first three values in their row, or Debezium has a placeholder for them.
+   */
   @Test
-  void continuesAReplayThatStoppedBeforeAKeyChange() throws IOException {
-    createTable("resumed", ArrowType.Utf8.INSTANCE);
-    String insert = buildOrderedEvent('c', 1, 1, "a");
-    importLines("resumed", ALL_EVENTS, insert, buildKeyChange(2, 1, 2));
-    // The table cannot tell this input from a late insert.
-    assertThatThrownBy(() -> importLines("resumed", ALL_EVENTS, insert))
-        .hasMessageContaining("if the input ends inside a replay, continue with its next event");
-    importLines("resumed", ALL_EVENTS, buildKeyChange(2, 1, 2));
-    assertThat(readColumn("resumed", "id")).containsExactly("2");
-    assertThat(readColumn("resumed", "value")).containsExactly("a");
-  }
-
-  @Test
-  void replaysAKeyChangeOntoAKeyThatAnotherHasLeft() throws IOException {
-    createTable("shifted", ArrowType.Utf8.INSTANCE);
-    String changes = buildKeyChange(3, 2, 3) + "\n" + buildKeyChange(4, 1, 2);
-    importLines(
-        "shifted",
-        ALL_EVENTS,
-        buildOrderedEvent('c', 1, 1, "a"),
-        buildOrderedEvent('c', 2, 2, "b"),
-        changes);
-    importLines("shifted", ALL_EVENTS, changes);
-    assertThat(readColumn("shifted", "id")).containsExactly("2", "3");
-    assertThat(readColumn("shifted", "value")).containsExactly("a", "b");
-  }
-
-  @Test
-  void replaysAKeyChangeThatWasReverted() throws IOException {
-    createTable("reverted", ArrowType.Utf8.INSTANCE);
-    String changes = buildKeyChange(2, 1, 2) + "\n" + buildKeyChange(3, 2, 1);
-    importLines("reverted", ALL_EVENTS, buildOrderedEvent('c', 1, 1, "a"), changes);
-    importLines("reverted", ALL_EVENTS, changes);
-    assertThat(readColumn("reverted", "value")).containsExactly("a");
-  }
-
-  @Test
-  void replaysASwapOfKeys() throws IOException {
-    createTable("swapped", ArrowType.Utf8.INSTANCE);
-    String inserts = buildOrderedEvent('c', 1, 1, "a") + "\n" + buildOrderedEvent('c', 2, 2, "b");
-    String swap =
-        String.join(
-            "\n", buildKeyChange(3, 1, 9), buildKeyChange(4, 2, 1), buildKeyChange(5, 9, 2));
-    importLines("swapped", ALL_EVENTS, inserts);
-    importLines("swapped", ALL_EVENTS, swap);
-
-    importLines("swapped", ALL_EVENTS, swap);
-    assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
-    importLines("swapped", ALL_EVENTS, inserts, swap);
-    assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
+  void refusesANullWithoutASchemaOnlyIfTheStoredValueCanLackAPlaceholder() throws IOException {
+    createTable("nulls", ArrowType.Utf8.INSTANCE);
+    String event = "{'op':'u','source':{'connector':'postgresql'},'after':{'id':1,'value':%s}}";
+    for (String value :
+        List.of("12.5", "'9e107d9d372bb6826bd81d3542a419d6'", "'a remark of more than 24 bytes'")) {
+      importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null"));
+      assertThat(readColumn("nulls", "value")).containsExactly("null");
+    }
+    for (String value :
+        List.of("{'wkb':'AQ==','srid':null}", "0." + "3".repeat(40), "'" + "q".repeat(40) + "'")) {
+      assertThatThrownBy(() ->
+              importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null")))
+          .hasMessageContainingAll("line=2 column=value", "--ambiguous-nulls");
+    }
   }
 
   @Test
@@ -362,21 +317,21 @@ class ImportValuesTest extends RunningClusterTest {
     String ambiguous = event.formatted(null, 3, null);
 
     assertThatThrownBy(() -> importLines("arrays", ALL_EVENTS, ambiguous))
-        .hasMessageContainingAll("line=1 column=value", "--null-arrays");
+        .hasMessageContainingAll("line=1 column=value", "--ambiguous-nulls");
     importLines(
         "arrays",
-        new DebeziumOptions(List.of(), null, false, false, NullArrayAction.IGNORE),
+        new DebeziumOptions(List.of(), null, false, false, AmbiguousNullAction.IGNORE),
         ambiguous);
     assertThat(readColumn("arrays", "value")).containsExactly("null", "null", large);
     importLines(
         "arrays",
-        new DebeziumOptions(List.of(), null, false, false, NullArrayAction.STORE),
+        new DebeziumOptions(List.of(), null, false, false, AmbiguousNullAction.STORE),
         ambiguous);
     assertThat(readColumn("arrays", "value")).containsOnly("null");
 
     importLines("arrays", ALL_EVENTS, event.formatted(null, 3, "[1.5]"));
     assertThatThrownBy(() -> importLines("arrays", ALL_EVENTS, ambiguous))
-        .hasMessageContainingAll("line=1 column=value", "--null-arrays");
+        .hasMessageContainingAll("line=1 column=value", "--ambiguous-nulls");
     assertThat(readColumn("arrays", "value")).containsExactly("null", "null", "[1.5]");
   }
 

@@ -3,6 +3,7 @@ package io.foldlake.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,7 +15,7 @@ import java.util.List;
 
 /** A PostgreSQL server on a free loopback port, with logical replication. */
 final class PostgresServer implements AutoCloseable {
-  static final String USER = "postgres";
+  private static final String USER = "postgres";
 
   private final Path programDirectory;
   private final Path dataDirectory;
@@ -37,8 +38,28 @@ final class PostgresServer implements AutoCloseable {
         "--options=-h 127.0.0.1 -p " + port + " -k '' -c wal_level=logical");
   }
 
-  int getPort() {
-    return port;
+  /**
+   * Returns a process that prints this server's events. Needs {@code tests/engine/debezium} built.
+   */
+  ProcessBuilder prepareDebezium(String... properties) throws IOException {
+    Path target = ProcessCluster.PROJECT_ROOT.resolve("tests/engine/debezium/target");
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin/java").toString(),
+            "-cp",
+            target.resolve("classes")
+                + File.pathSeparator
+                + Files.readString(target.resolve("classpath.txt")),
+            "io.foldlake.engines.debezium.EventPrinter",
+            "database.hostname=127.0.0.1",
+            "database.port=" + port,
+            "database.user=" + USER,
+            "database.dbname=postgres",
+            "skipped.operations=none",
+            "provide.transaction.metadata=true",
+            "heartbeat.interval.ms=1000");
+    builder.command().addAll(List.of(properties));
+    return builder.redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 
   /** Runs statements, and returns their rows, one a line. */

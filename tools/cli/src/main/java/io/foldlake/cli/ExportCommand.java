@@ -4,7 +4,7 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.FileExport;
-import io.foldlake.transfer.FileFormat;
+import io.foldlake.transfer.options.FileFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.foldlake.cli;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.transfer.DebeziumOptions;
-import io.foldlake.transfer.FileFormat;
 import io.foldlake.transfer.FileImport;
-import io.foldlake.transfer.ImportOptions;
+import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.options.FileFormat;
+import io.foldlake.transfer.options.ImportOptions;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -132,10 +132,24 @@ final class ImportCommand extends ClientCommand {
   boolean truncatesUnknownRows;
 
   @Option(
-      names = "--null-arrays",
+      names = {"--ambiguous-nulls", "--null-arrays"},
       paramLabel = "ACTION",
-      description = "ignore or store, for a null in a change event that can be an unchanged array.")
-  DebeziumOptions.@Nullable NullArrayAction nullArrayAction;
+      description =
+          "ignore or store, for a null in a change event that can be an unchanged TOAST value.")
+  DebeziumOptions.@Nullable AmbiguousNullAction ambiguousNullAction;
+
+  @Option(
+      names = "--missing-keys",
+      paramLabel = "ACTION",
+      description =
+          "delete or keep, for the keys that a snapshot of the source lacks. Default: by the events.")
+  DebeziumOptions.@Nullable MissingKeyAction missingKeyAction;
+
+  @Option(
+      names = "--placeholder",
+      paramLabel = "TEXT",
+      description = "The connector's unavailable.value.placeholder, if it is not the default.")
+  String placeholder = DebeziumOptions.DEFAULT_PLACEHOLDER;
 
   @Option(
       names = "--reapply-events",
@@ -167,16 +181,21 @@ final class ImportCommand extends ClientCommand {
 
   @Override
   int runCommand(FoldlakeClient client) throws IOException {
+    DebeziumOptions debezium =
+        new DebeziumOptions(
+            sourceTables,
+            decimalMode,
+            clampsInfinity,
+            truncatesUnknownRows,
+            ambiguousNullAction,
+            reappliesEvents,
+            missingKeyAction,
+            placeholder);
     if (!isDebezium
         && (file.equals(ImportOptions.STANDARD_INPUT)
-            || !sourceTables.isEmpty()
-            || decimalMode != null
-            || clampsInfinity
-            || truncatesUnknownRows
-            || reappliesEvents
-            || nullArrayAction != null)) {
+            || !debezium.equals(new DebeziumOptions(List.of(), null)))) {
       throw FoldlakeException.invalidArgument(
-          "standard input, --source-table, --decimal-mode, --null-arrays, --reapply-events, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
+          "standard input, --source-table, --decimal-mode, --ambiguous-nulls, --missing-keys, --placeholder, --reapply-events, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
     }
     ImportOptions options =
         new ImportOptions(
@@ -192,15 +211,7 @@ final class ImportCommand extends ClientCommand {
             delimiter,
             tableOptions,
             bucketCount,
-            isDebezium
-                ? new DebeziumOptions(
-                    sourceTables,
-                    decimalMode,
-                    clampsInfinity,
-                    truncatesUnknownRows,
-                    nullArrayAction,
-                    reappliesEvents)
-                : null);
+            isDebezium ? debezium : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);
     // A hook also reports after an interruption, and after the error of a failed import is printed.
@@ -211,11 +222,7 @@ final class ImportCommand extends ClientCommand {
       result = fileImport.runImport();
     }
     Runtime.getRuntime().removeShutdownHook(outcomeReport);
-    if (fileImport.getSkippedEventCount() > 0) {
-      System.err.printf(
-          "Skipped %d events up to the last one that was imported before; if the table lacks them, give --reapply-events%n",
-          fileImport.getSkippedEventCount());
-    }
+    fileImport.getNotes().forEach(System.err::println);
     String columnTypes =
         result.columnTypes().entrySet().stream()
             .map(column -> column.getKey().replaceAll("\\p{Cc}", "?") + " " + column.getValue())

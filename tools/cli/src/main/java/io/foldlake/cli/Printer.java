@@ -3,7 +3,7 @@ package io.foldlake.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.foldlake.client.ArrowValues;
-import io.foldlake.transfer.CsvText;
+import io.foldlake.transfer.csv.CsvText;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

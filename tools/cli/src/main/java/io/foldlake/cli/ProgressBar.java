@@ -1,6 +1,6 @@
 package io.foldlake.cli;
 
-import io.foldlake.transfer.ProgressListener;
+import io.foldlake.transfer.commit.ProgressListener;
 import java.util.Locale;
 import java.util.Optional;
 

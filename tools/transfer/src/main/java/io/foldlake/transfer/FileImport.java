@@ -5,10 +5,29 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.commit.ColumnNames;
+import io.foldlake.transfer.commit.ImportCommits;
+import io.foldlake.transfer.commit.PartialBatches;
+import io.foldlake.transfer.commit.ProgressListener;
+import io.foldlake.transfer.csv.CsvSource;
+import io.foldlake.transfer.debezium.DebeziumEvent;
+import io.foldlake.transfer.debezium.EventApplier;
+import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.options.FileFormat;
+import io.foldlake.transfer.options.ImportOptions;
+import io.foldlake.transfer.parquet.ParquetSource;
+import io.foldlake.transfer.text.FileSurvey;
+import io.foldlake.transfer.text.JsonLinesSource;
+import io.foldlake.transfer.text.Tasks;
+import io.foldlake.transfer.text.TextConverter;
+import io.foldlake.transfer.text.TextRecord;
+import io.foldlake.transfer.text.TextSource;
+import io.foldlake.transfer.value.ValueParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,7 +35,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -45,6 +63,7 @@ public final class FileImport {
   private volatile @Nullable ImportCommits commits;
   private volatile @Nullable Table createdTable;
   private volatile boolean isTableDropped;
+  private List<String> notes = List.of();
 
   /**
    * A finished import; {@code snapshotId} holds its last row, and {@code columnTypes} is by name.
@@ -133,16 +152,45 @@ public final class FileImport {
       throw FoldlakeException.invalidArgument(
           "file=%s does not exist or is a directory", options.file());
     }
-    DebeziumImport.checkMergeRule(tableName, options.tableOptions());
+    EventApplier.checkMergeRule(tableName, options.tableOptions());
     try (DebeziumReader reader = new DebeziumReader(options, debezium)) {
       Table table = openTable(reader::readSchema);
-      DebeziumImport.checkMergeRule(tableName, table.describeTable().options());
+      EventApplier.checkMergeRule(tableName, table.describeTable().options());
       return runCommits(
           table,
           "Continue with the first event that is not committed, or with an earlier one.",
-          target ->
-              new DebeziumImport(table, options, debezium, client.getAllocator(), target)
-                  .importEvents(reader, progress));
+          target -> applyEvents(reader, table, debezium, target));
+    }
+  }
+
+  private void applyEvents(
+      DebeziumReader reader, Table table, DebeziumOptions debezium, ImportCommits target)
+      throws IOException {
+    ValueParser parser = ValueParser.createPlainParser(options.dateOrder(), options.decimalMark());
+    EventApplier applier = null;
+    List<DebeziumEvent> waitingEvents = new ArrayList<>();
+    for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
+      for (DebeziumEvent event : events) {
+        // The first change names the source table, whose position the applier continues from.
+        if (applier == null && event.operation() != DebeziumEvent.SIGNAL) {
+          applier =
+              new EventApplier(
+                  table, event.sourceTable(), debezium, parser, client.getAllocator(), target);
+        }
+        waitingEvents.add(event);
+      }
+      if (applier != null && waitingEvents.isEmpty()) {
+        applier.handleIdleInput();
+      } else if (applier != null) {
+        applier.applyEvents(waitingEvents);
+        waitingEvents.clear();
+      }
+      target.checkCommits();
+      progress.reportProgress(target.getRowCount(), reader.getFraction());
+    }
+    if (applier != null) {
+      applier.finishInput();
+      notes = applier.listNotes();
     }
   }
 
@@ -170,10 +218,9 @@ public final class FileImport {
         columnTypes);
   }
 
-  /** Returns the number of change events that were skipped as repetitions. Thread-safe. */
-  public long getSkippedEventCount() {
-    ImportCommits current = commits;
-    return current == null ? 0 : current.getSkippedEventCount();
+  /** Returns sentences about the change events that a finished import has not applied in full. */
+  public List<String> getNotes() {
+    return notes;
   }
 
   /** Says what has and has not been committed so far. Thread-safe. */
@@ -309,25 +356,16 @@ public final class FileImport {
             };
         conversions.add(CompletableFuture.supplyAsync(task, converters));
         while (conversions.size() > CONVERTER_COUNT) {
-          commitConversion(table, joinTask(conversions.remove()), target);
+          commitConversion(table, Tasks.joinTask(conversions.remove()), target);
         }
       }
       while (!conversions.isEmpty()) {
-        commitConversion(table, joinTask(conversions.remove()), target);
+        commitConversion(table, Tasks.joinTask(conversions.remove()), target);
       }
     } finally {
       conversions.stream()
           .filter(conversion -> !conversion.isCompletedExceptionally())
           .forEach(conversion -> conversion.join().batch().close());
-    }
-  }
-
-  /** Returns the result of a task, or throws its own exception. */
-  static <T> T joinTask(CompletableFuture<T> task) {
-    try {
-      return task.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 

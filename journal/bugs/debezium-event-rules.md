@@ -1,0 +1,38 @@
+# Debezium: refuse what the events do not determine
+
+## Problem
+
+Five silent errors remained: a key change around a snapshot took another row's TOAST value; an update erased a geometry, `varbit` or `numeric` (LOSS-16);
+`SET id = id + 1` on a deferrable key lost all rows but one (LOSS-17); a new snapshot kept deleted rows (WRONG-29); and skipped events went unchecked beyond 500,000 keys.
+This entry replaces the mechanisms of the other `debezium-*.md` entries on key changes.
+
+## What Debezium 3.7.1 sends on PostgreSQL 15
+
+| Case | Event |
+|---|---|
+| Unchanged `text`, `xml`, `tsvector`, `hstore`, `date[]`; `bytea` as bytes or hex; `numeric` as a string | A placeholder |
+| Unchanged `varbit`, `polygon`, `path`, `oid[]`, a domain over `integer[]`; `bytea` as base64; `numeric` as precise or double; `date[]` as isostring | Null. With a column default, the double was that default |
+| A delete under the default identity | `before` has the default of a `NOT NULL` column, so it looks like a whole row |
+| A filtered blocking snapshot | The markers `first` and `last` of a whole one. Its `sequence` starts with null too until a commit has been streamed |
+
+I had expected `integer[]` to be safe, and the null in `sequence` to identify an initial snapshot. Both were wrong.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A key change with an unavailable value | Copying from the old key, which needed `SnapshotRows`, `SeenEvents` and a comparison of skipped events, and still guessed | Refuse. Each key then depends only on its own events |
+| Which nulls are ambiguous | All: it refuses every `SET x = NULL` under the default identity | Those of a type without a placeholder, if the stored value can exceed 24 bytes |
+| A delete whose before-image differs from the row | Skipping it loses deletes after `ADD COLUMN ... DEFAULT`, and refusing stops them. Neither sees a shift of rows that differ only in their keys | Compare it with the rows that this transaction's inserts displaced. Each insert costs a lookup |
+| Where a snapshot's keys are kept | Memory or a local file does not survive a kill or a move. Truncating first empties the table for readers, and for good if the snapshot is partial | The changelog, which has an update even for an identical row. Passes of 2 million key hashes compare it with a scan |
+| A replay from before such a snapshot or shift | Applying it brings deleted keys back. Deleting again lets an old snapshot alone remove later rows | One stored barrier, through which events are skipped |
+
+## Not determined by any event
+
+A TOAST `numeric` in the double mode looks like a `float8` that was set to null. An empty table's snapshot has no event. A filtered snapshot before the first streamed
+commit looks like a whole one, unless the signal table's event is in the input. The manual gives the remedy for each.
+
+## Tests
+
+`DebeziumPostgresTest` runs Debezium on PostgreSQL and compares with the source table. Build with `bin/test -Pengines -pl :foldlake-engine-debezium`, and pass
+`-DpostgresProgramDirectory=/usr/lib/postgresql/15/bin`. `DebeziumReplayTest` and `DebeziumSnapshotTest` interrupt and repeat a model's events at every point.

@@ -1,0 +1,151 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.Table;
+import io.foldlake.transfer.debezium.MissingKeys;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.IntVector;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A snapshot deletes the keys that it lacks only if it is known to have all rows of the source. */
+class DebeziumSnapshotTest extends DebeziumEventTest {
+  /** Returns a source whose events are the inserts of four keys, of which 2 is gone. */
+  private static DebeziumSource createSourceWithLostDelete() {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(1, 2, 3, 4);
+    source.deleteRowWithoutEvent(2);
+    return source;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "_in_data_collection"})
+  void deletesTheKeysThatANewSnapshotLacks(String markerSuffix) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    source.deleteRowWithoutEvent(4);
+    source.takeSnapshot();
+    source.insertRows(5);
+    source.events.replaceAll(
+        event -> event.replaceFirst("\"(first|last)\"", "\"$1" + markerSuffix + "\""));
+    assertImports("new" + markerSuffix, source);
+  }
+
+  @Test
+  void keepsLaterRowsWhenOnlyTheSnapshotIsRepeated() throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    source.insertRows(5);
+    Table table = createTable("repeated");
+    importEvents(table, source.events);
+    importEvents(table, source.events.subList(4, 7));
+    assertRows(table, source);
+  }
+
+  @Test
+  void deletesAKeyThatOnlyAnAbortedSnapshotHas() throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    source.events.removeLast();
+    source.deleteRowWithoutEvent(1);
+    source.takeSnapshot();
+    assertImports("aborted", source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void deletesNothingWithoutTheFirstOrLastRow(int omittedIndex) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    source.events.remove(omittedIndex);
+    source.readIncrementally(3);
+    source.insertRows(5);
+    Table table = createTable("partial" + omittedIndex);
+    assertThat(runImport(table, source.events)).contains("has deleted no key");
+    assertThat(table.describeTable().rowCount()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blocking", "last_row", "first_row", "mysql", "other_writer"})
+  void refusesToGuessWhetherASnapshotCoversTheTable(String kind) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    if (kind.endsWith("_row")) {
+      source.deleteRowWithoutEvent(3);
+      source.deleteRowWithoutEvent(4);
+    }
+    if (kind.equals("blocking")) {
+      source.takeBlockingSnapshot(_ -> true);
+    } else {
+      source.takeSnapshot();
+    }
+    int endIndex = source.events.size() - 1;
+    source.insertRows(5);
+    source.events.replaceAll(event ->
+        switch (kind) {
+          case "mysql" -> event.replace("postgresql", "mysql").replace("sequence", "file");
+          case "first_row" -> event.replace("\"last\"", "\"first\"");
+          default -> event;
+        });
+    for (String action : List.of("delete", "keep")) {
+      for (int start : List.of(0, endIndex)) {
+        Table table = createTable(kind + action + start);
+        if (kind.equals("other_writer")) {
+          commitRows(table, List.of(2, "other", 0, "[]"));
+        }
+        assertThatThrownBy(() -> importEvents(table, source.events))
+            .hasMessageContaining("--missing-keys");
+        assertThat(table.describeTable().rowCount()).isEqualTo(4);
+        runImport(table, source.listEventsFrom(start), "--missing-keys=" + action);
+        if (action.equals("delete")) {
+          assertRows(table, source);
+        } else {
+          assertThat(table.describeTable().rowCount()).isEqualTo(5);
+        }
+      }
+    }
+  }
+
+  /** A connector that keeps its slot streams from its stored offset after a new snapshot. */
+  @Test
+  void appliesEventsThatPrecedeTheSnapshotInTheLog() throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.updateRow(3, false, false);
+    source.deleteRow(3);
+    source.insertRows(5);
+    source.takeSnapshot();
+    Collections.rotate(source.listEventsFrom(4), 3);
+    Table table = createTable("read_ahead");
+    for (int start = 0; start < source.events.size(); start++) {
+      importEvents(table, source.listEventsFrom(start));
+      assertRows(table, source);
+    }
+  }
+
+  /** The limits give one pass, passes over some buckets, and passes over parts of a bucket. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 700, 40})
+  void findsMissingKeysInBoundedPasses(int passKeyCount) throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(IntStream.range(0, 2000).toArray());
+    Table table = createTable("passes" + passKeyCount);
+    long baseSnapshotId = importEvents(table, source.events).snapshotId();
+    importEvents(table, source.listEventsFrom(300));
+
+    List<Integer> ids = new ArrayList<>();
+    new MissingKeys(table, baseSnapshotId, client.getAllocator())
+        .visitKeys(
+            passKeyCount,
+            keys ->
+                IntStream.range(0, keys.getRowCount())
+                    .map(((IntVector) keys.getVector("id"))::get)
+                    .forEach(ids::add));
+    assertThat(ids).containsExactlyInAnyOrderElementsOf(IntStream.range(0, 300).boxed().toList());
+  }
+}

@@ -1,0 +1,328 @@
+package io.foldlake.transfer.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.commit.ColumnNames;
+import io.foldlake.transfer.csv.CsvExportFormat.EscapedFields;
+import io.foldlake.transfer.options.ImportOptions;
+import io.foldlake.transfer.options.ImportOptions.Delimiter;
+import io.foldlake.transfer.options.ImportOptions.LeadingApostrophe;
+import io.foldlake.transfer.text.TextFile;
+import io.foldlake.transfer.text.TextRecord;
+import io.foldlake.transfer.text.TextSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads delimited text. The header is the first row that names the key columns, which also
+ * identifies the delimiter and skips titles. If a space follows each of its delimiters, spaces
+ * around unquoted values are layout in every row.
+ */
+public final class CsvSource implements TextSource {
+  private static final int MAX_HEADER_ROW_COUNT = 20;
+
+  private final TextFile file;
+  private final char delimiter;
+  private final CsvSplitter splitter;
+  private final @Nullable LeadingApostrophe leadingApostrophe;
+  private List<String> columnNames = List.of();
+  private int[] fieldIndexes = {};
+  private int[] keyFieldIndexes = {};
+  private long headerLineNumber;
+  private String headerLine = "";
+  private int fieldCount;
+  private boolean isPadded;
+  private EscapedFields escapedFields = EscapedFields.NONE;
+
+  private CsvSource(ImportOptions options, char delimiter) throws IOException {
+    this.delimiter = delimiter;
+    leadingApostrophe = options.leadingApostrophe();
+    file = new TextFile(options);
+    splitter = new CsvSplitter(file, delimiter);
+  }
+
+  public static CsvSource openSource(ImportOptions options, List<String> keyNames)
+      throws IOException {
+    List<CsvSource> sources = new ArrayList<>();
+    try {
+      SortedMap<Long, CsvSource> sourcesByHeaderLine = new TreeMap<>();
+      for (Delimiter delimiter :
+          options.delimiter() == null
+              ? List.of(Delimiter.values())
+              : List.of(options.delimiter())) {
+        CsvSource source = new CsvSource(options, delimiter.character);
+        sources.add(source);
+        if (source.readHeader(keyNames)) {
+          sourcesByHeaderLine.merge(
+              source.headerLineNumber,
+              source,
+              (first, second) ->
+                  second.columnNames.size() > first.columnNames.size() ? second : first);
+        }
+      }
+      if (sourcesByHeaderLine.isEmpty()) {
+        throw FoldlakeException.invalidArgument(
+            "none of the first %d rows of file=%s is a header with the key columns=%s",
+            MAX_HEADER_ROW_COUNT, options.file(), keyNames);
+      }
+      CsvSource best = sourcesByHeaderLine.sequencedValues().getFirst();
+      if (sourcesByHeaderLine.size() > 1) {
+        List<CsvHeaderCandidate> candidates = new ArrayList<>();
+        for (CsvSource source : sourcesByHeaderLine.values()) {
+          candidates.add(source.validateRows(sourcesByHeaderLine.keySet()));
+        }
+        best = new CsvSource(options, CsvHeaderCandidate.selectDelimiter(candidates));
+        sources.add(best);
+        if (!best.readHeader(keyNames)) {
+          throw FoldlakeException.invalidArgument(
+              "file=%s changed during the import", options.file());
+        }
+      }
+      if (best.escapedFields == EscapedFields.UNQUOTED
+          && !CsvExportFormat.hasSuffix(options.file(), "\n")) {
+        best.escapedFields = EscapedFields.ALL;
+      }
+      sources.remove(best);
+      return best;
+    } finally {
+      for (CsvSource source : sources) {
+        source.close();
+      }
+    }
+  }
+
+  /** Consumes the rows through the last of {@code headerLineNumbers}, then up to an invalid one. */
+  private CsvHeaderCandidate validateRows(Set<Long> headerLineNumbers) throws IOException {
+    long lastHeaderLineNumber = Collections.max(headerLineNumbers);
+    long validRowCount = 0;
+    boolean isValid = true;
+    Set<Long> validHeaderLineNumbers = new HashSet<>();
+    try {
+      for (long lineNumber = headerLineNumber; isValid || lineNumber < lastHeaderLineNumber; ) {
+        CsvSplitter.Text text =
+            splitter.readRows(
+                lineNumber < lastHeaderLineNumber ? 1 : MAX_BATCH_ROW_COUNT, isPadded);
+        if (text == null) {
+          break;
+        }
+        lineNumber = text.lineNumber();
+        List<TextRecord> records;
+        try {
+          records = CsvRowParser.parseRows(text, delimiter, isPadded, (field, _, _) -> field);
+        } catch (CsvRowParser.MalformedRowException _) {
+          isValid = false;
+          continue;
+        }
+        for (TextRecord record : records) {
+          if (isBlankRow(record)) {
+            continue;
+          }
+          if (!hasHeaderFields(record)) {
+            isValid = false;
+            break;
+          }
+          validRowCount++;
+          if (headerLineNumbers.contains(record.getLineNumber())) {
+            validHeaderLineNumbers.add(record.getLineNumber());
+          }
+        }
+      }
+    } catch (CsvRowParser.MalformedRowException _) {
+      // The splitter found no end of a row.
+      isValid = false;
+    }
+    return new CsvHeaderCandidate(
+        delimiter,
+        headerLineNumber,
+        headerLine,
+        fieldCount,
+        isPadded,
+        isValid,
+        validRowCount,
+        validHeaderLineNumbers);
+  }
+
+  /** Returns whether {@link #selectNamedFields} accepts {@code record}. */
+  private boolean hasHeaderFields(TextRecord record) {
+    try {
+      selectNamedFields(record);
+      return true;
+    } catch (FoldlakeException _) {
+      return false;
+    }
+  }
+
+  private boolean readHeader(List<String> keyNames) throws IOException {
+    for (int rowCount = 0; rowCount < MAX_HEADER_ROW_COUNT; rowCount++) {
+      TextRecord record;
+      try {
+        record = readHeaderCandidate();
+      } catch (CsvRowParser.MalformedRowException _) {
+        // Quotes are malformed under a wrong delimiter.
+        return false;
+      }
+      if (record == null) {
+        return false;
+      }
+      fieldIndexes =
+          IntStream.range(0, record.getValueCount())
+              .filter(index -> !isBlank(record.getValue(index)))
+              .toArray();
+      columnNames =
+          Arrays.stream(fieldIndexes)
+              .mapToObj(index -> unescapeName(requireNonNull(record.getValue(index))).strip())
+              .toList();
+      fieldCount = record.getValueCount();
+      if (keyNames.stream().allMatch(name -> ColumnNames.findName(name, columnNames).isPresent())) {
+        headerLineNumber = record.getLineNumber();
+        keyFieldIndexes =
+            keyNames.stream()
+                .map(name -> ColumnNames.findName(name, columnNames).orElseThrow())
+                .mapToInt(name -> fieldIndexes[columnNames.indexOf(name)])
+                .toArray();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String unescapeName(String name) {
+    boolean isEscaped =
+        leadingApostrophe == null
+            ? escapedFields != EscapedFields.NONE
+            : leadingApostrophe == LeadingApostrophe.REMOVE;
+    return isEscaped ? SpreadsheetText.unescapeText(name) : name;
+  }
+
+  /** An export that has lost its mark cannot be told from a file whose values start like that. */
+  private String unescapeField(String text, boolean isQuoted, long lineNumber) {
+    String unescaped = SpreadsheetText.unescapeText(text);
+    if (leadingApostrophe == LeadingApostrophe.KEEP || unescaped.equals(text)) {
+      return text;
+    }
+    if (leadingApostrophe == null
+        && (escapedFields == EscapedFields.NONE
+            || (escapedFields == EscapedFields.UNQUOTED && isQuoted))) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d has value=%.60s, whose apostrophe can be text or the escape of a formula;"
+              + " give --leading-apostrophe keep or remove",
+          lineNumber, text);
+    }
+    return unescaped;
+  }
+
+  /** Returns the next row that is not blank, and notes its padding and an export's mark. */
+  private @Nullable TextRecord readHeaderCandidate() throws IOException {
+    for (CsvSplitter.Text text; (text = splitter.readRows(1, true)) != null; ) {
+      String line = new String(text.characters());
+      for (TextRecord record :
+          CsvRowParser.parseRows(
+              text, delimiter, line.contains(delimiter + " "), (field, _, _) -> field)) {
+        if (!record.getText().isBlank()) {
+          headerLine = line;
+          long paddedCount = countPaddedDelimiters(line);
+          List<@Nullable String> names = new ArrayList<>();
+          IntStream.range(0, record.getValueCount())
+              .forEach(index -> names.add(record.getValue(index)));
+          escapedFields = CsvExportFormat.findEscapedFields(line.stripTrailing(), names);
+          long quotedCount =
+              names.stream()
+                  .mapToLong(value -> value == null ? 0 : countPaddedDelimiters(value))
+                  .sum();
+          isPadded =
+              paddedCount > quotedCount && paddedCount - quotedCount >= record.getValueCount() - 1;
+          return record;
+        }
+      }
+    }
+    return null;
+  }
+
+  private long countPaddedDelimiters(String text) {
+    return IntStream.range(0, text.length())
+        .filter(index -> text.startsWith(delimiter + " ", index))
+        .count();
+  }
+
+  @Override
+  public @Nullable Block readBlock() throws IOException {
+    CsvSplitter.Text text = splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded);
+    return text == null
+        ? null
+        : () ->
+            CsvRowParser.parseRows(text, delimiter, isPadded, this::unescapeField).stream()
+                .filter(record -> !isBlankRow(record))
+                .map(this::selectNamedFields)
+                .toList();
+  }
+
+  /** Drops the fields without a header, which must be empty. */
+  private TextRecord selectNamedFields(TextRecord record) {
+    if (record.getValueCount() == fieldCount && fieldIndexes.length == fieldCount) {
+      return record;
+    }
+    if (record.getValueCount() <= fieldIndexes[fieldIndexes.length - 1]) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d has %d fields and ends before column=%s",
+          record.getLineNumber(), record.getValueCount(), columnNames.getLast());
+    }
+    for (int index = 0; index < record.getValueCount(); index++) {
+      if (!isBlank(record.getValue(index)) && Arrays.binarySearch(fieldIndexes, index) < 0) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d has a value in field=%d, which has no header; quote values that contain '%s'",
+            record.getLineNumber(), index + 1, delimiter);
+      }
+    }
+    var namedValues = new TextRecord.Builder();
+    for (int index : fieldIndexes) {
+      namedValues.addValue(record.getValue(index));
+    }
+    return namedValues.buildRecord(record.getLineNumber());
+  }
+
+  /** Blank values can be a row if no key is null, since a string key can be empty or a space. */
+  private boolean isBlankRow(TextRecord record) {
+    return record.getText().isBlank()
+        && (record.getValueCount() <= fieldIndexes[fieldIndexes.length - 1]
+            || Arrays.stream(keyFieldIndexes).anyMatch(index -> record.getValue(index) == null));
+  }
+
+  private static boolean isBlank(@Nullable String value) {
+    return value == null || value.isBlank();
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return columnNames;
+  }
+
+  @Override
+  public double getFraction() {
+    return file.getFraction();
+  }
+
+  @Override
+  public boolean hasStringValues(int columnIndex) {
+    return false;
+  }
+
+  @Override
+  public boolean canGroupDigitsByDot() {
+    return delimiter == ';';
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.getReader().close();
+  }
+}

@@ -1,0 +1,348 @@
+package io.foldlake.transfer.debezium;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.client.Table;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.commit.ImportCommits;
+import io.foldlake.transfer.debezium.DebeziumChange.Kind;
+import io.foldlake.transfer.debezium.DuplicateKeys.Target;
+import io.foldlake.transfer.debezium.ImportPosition.ReplayBarrier;
+import io.foldlake.transfer.debezium.UnconfirmedValues.Cause;
+import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.value.ValueParser;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.arrow.memory.BufferAllocator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the change events of one source to a table, whatever delivers them. Each batch is
+ * committed in order with its position, so an applier can end at any time, and the next one can
+ * start at the following event or at any earlier one. Not usable after an exception.
+ */
+public final class EventApplier {
+  private record Delete(JsonNode lsn, long ambiguousColumnMask) {}
+
+  private final DebeziumOptions options;
+  private final ChangeDecoder decoder;
+  private final TargetTable target;
+  private final ChangeWriter writer;
+  private final EventOrder order;
+  private final SnapshotTracker snapshots;
+  private final UnconfirmedValues unconfirmedValues;
+  private final UnavailableValues unavailableValues;
+
+  /** Of the transaction at the position. */
+  private final DuplicateKeys duplicateKeys;
+
+  /** Of the last transaction that can be a repeated one. */
+  private final DuplicateKeys repeatedDuplicateKeys;
+
+  private String lastTransactionId = "";
+
+  /** The current rows of the keys for which the batch needs them. */
+  private Map<List<@Nullable String>, @Nullable String[]> rowsByKey = new HashMap<>();
+
+  /** Of the last delete that the position includes. */
+  private long ambiguousColumnMask;
+
+  /** Set while the last change other than a read is a delete, which can be a repeated one. */
+  private @Nullable Delete lastDelete;
+
+  private @Nullable DebeziumEvent lastEvent;
+  private boolean followsSignal;
+  private long skippedEventCount;
+
+  /**
+   * Continues from the table's position for {@code sourceTable}, or for the list of source tables
+   * in {@code options}. {@code parser} reads the dates and numbers that the source holds as
+   * strings.
+   */
+  public EventApplier(
+      Table table,
+      String sourceTable,
+      DebeziumOptions options,
+      ValueParser parser,
+      BufferAllocator allocator,
+      ImportCommits commits) {
+    this.options = options;
+    decoder = new ChangeDecoder(table, options);
+    target = new TargetTable(table, parser, allocator, commits);
+    writer = new ChangeWriter(table, target, sourceTable, options, allocator, commits);
+    ImportPosition start = writer.getStartPosition();
+    order = new EventOrder(start, options.reappliesEvents());
+    snapshots = new SnapshotTracker(table, options, order, writer, start.snapshot());
+    unconfirmedValues = new UnconfirmedValues(decoder);
+    unavailableValues =
+        new UnavailableValues(decoder, unconfirmedValues, options.ambiguousNullAction());
+    duplicateKeys =
+        new DuplicateKeys(
+            target, decoder, options.reappliesEvents() ? List.of() : start.displacedRows());
+    repeatedDuplicateKeys = new DuplicateKeys(target, decoder, List.of());
+    ambiguousColumnMask = start.ambiguousColumnMask();
+  }
+
+  /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
+  public static void checkMergeRule(String tableName, Map<String, String> options) {
+    String rule = options.getOrDefault("merge_rule", "last_write");
+    if (!rule.equals("last_write")) {
+      throw FoldlakeException.invalidArgument(
+          "table=%s has merge_rule=%s, but change events replace rows in order and need last_write",
+          tableName, rule);
+    }
+  }
+
+  /**
+   * Starts the commit of the next events. Throws INVALID_ARGUMENT for one that it cannot apply
+   * exactly. A pipe cannot be read again, so the events before that one are committed.
+   */
+  public void applyEvents(List<DebeziumEvent> events) {
+    List<@Nullable List<DebeziumChange>> attempts =
+        events.parallelStream().map(this::tryDecodeChanges).toList();
+    List<List<DebeziumChange>> decoded = new ArrayList<>();
+    try {
+      for (List<DebeziumChange> changes : attempts) {
+        decoded.add(changes != null ? changes : decoder.decodeChanges(events.get(decoded.size())));
+      }
+    } finally {
+      applyDecodedEvents(events, decoded);
+    }
+  }
+
+  /** Returns null for an invalid event, which is decoded again in order, when more is evident. */
+  private @Nullable List<DebeziumChange> tryDecodeChanges(DebeziumEvent event) {
+    try {
+      return decoder.decodeChanges(event);
+    } catch (FoldlakeException _) {
+      return null;
+    }
+  }
+
+  /** Reports that no event is waiting, so that a snapshot whose table has ended is complete. */
+  public void handleIdleInput() {
+    if (lastEvent != null && options.sourceTables().size() <= 1) {
+      finishSnapshot(lastEvent);
+    }
+  }
+
+  /** Ends the input. Throws INVALID_ARGUMENT if the table can differ from its events. */
+  public void finishInput() {
+    if (lastEvent != null) {
+      finishSnapshot(lastEvent);
+    }
+    order.checkSkippedEvents();
+    unconfirmedValues.checkValues();
+  }
+
+  /** Returns sentences for the user about skipped events and an unfinished snapshot. */
+  public List<String> listNotes() {
+    List<String> notes = new ArrayList<>();
+    if (skippedEventCount > 0) {
+      notes.add(
+          "Skipped %d events that precede an imported snapshot or key change; if the table lacks them, give --reapply-events"
+              .formatted(skippedEventCount));
+    }
+    if (snapshots.isUnfinished()) {
+      notes.add("The last snapshot lacks its first or last row so far, so it has deleted no key");
+    }
+    return notes;
+  }
+
+  private void applyDecodedEvents(List<DebeziumEvent> events, List<List<DebeziumChange>> decoded) {
+    try {
+      lookUpRows(decoded);
+      for (int index = 0; index < decoded.size(); index++) {
+        DebeziumEvent event = events.get(index);
+        if (event.operation() == DebeziumEvent.SIGNAL) {
+          followsSignal = true;
+          continue;
+        }
+        EventPosition position = order.findPosition(event);
+        if (order.trySkipEvent(event, position, snapshots.getBarrier())) {
+          countSkippedEvent(event);
+          continue;
+        }
+        Delivery delivery = order.classifyEvent(event, position);
+        if (snapshots.detectEnd(event, delivery) && finishSnapshot(event)) {
+          lookUpRows(decoded.subList(index, decoded.size()));
+        }
+        applyEvent(event, position, delivery, decoded.get(index));
+        if (event.isLastReadOfSnapshot() && finishSnapshot(event)) {
+          lookUpRows(decoded.subList(index + 1, decoded.size()));
+        }
+      }
+    } finally {
+      writer.commitChanges();
+    }
+  }
+
+  /** A restore keeps the position, so it can have undone the events that the position includes. */
+  private void countSkippedEvent(DebeziumEvent event) {
+    if (skippedEventCount++ == 0 && writer.hasForeignChanges()) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d precedes an imported snapshot or key change, but the table was restored or edited since;"
+              + " continue after the last imported event, or give --reapply-events",
+          event.lineNumber());
+    }
+  }
+
+  /** Looks up the keys of the changes that depend on their previous row. */
+  private void lookUpRows(List<List<DebeziumChange>> decoded) {
+    Set<List<@Nullable String>> seenKeys = new HashSet<>();
+    rowsByKey =
+        target.lookUpRows(
+            decoded.stream()
+                .flatMap(List::stream)
+                .filter(change ->
+                    change.kind() == Kind.INSERT
+                        || !change.unavailableColumns().isEmpty()
+                        || !change.absentFields().isEmpty())
+                .filter(change -> seenKeys.add(change.key()))
+                .toList());
+  }
+
+  private boolean finishSnapshot(DebeziumEvent event) {
+    boolean isFinished = snapshots.finishSnapshot(event);
+    if (isFinished) {
+      writer.commitPosition(buildPosition());
+    }
+    return isFinished;
+  }
+
+  private ImportPosition buildPosition() {
+    return order.buildPosition(
+        ambiguousColumnMask, duplicateKeys.encodeRows(), snapshots.getState());
+  }
+
+  private void applyEvent(
+      DebeziumEvent event,
+      @Nullable EventPosition position,
+      Delivery delivery,
+      List<DebeziumChange> changes) {
+    snapshots.addEvent(event, delivery, followsSignal);
+    followsSignal &= !event.isFullSnapshotRead();
+    boolean canBeRepeated = !delivery.isFirstDelivery() || order.isAtLastInsert(event, position);
+    if (event.operation() != 'r') {
+      trackTransaction(event, position, delivery);
+      if (delivery == Delivery.NEW && !canBeRepeated) {
+        unconfirmedValues.checkValues();
+      }
+    }
+    boolean isAtRecordedDelete =
+        event.operation() == 'c' && position != null && order.isAtLastDelete(position);
+    if (delivery != Delivery.REPEATED) {
+      order.addEvent(event, position);
+    }
+    lastEvent = event;
+    if (event.operation() == 't') {
+      truncateTable(event, delivery);
+      return;
+    }
+    List<DebeziumChange> applied = new ArrayList<>(changes.size());
+    for (DebeziumChange change : changes) {
+      if (change.kind() == Kind.INSERT || change.kind() == Kind.READ) {
+        checkNewRow(change, isAtRecordedDelete);
+      }
+      DebeziumChange resolved = resolveChange(change, delivery, canBeRepeated);
+      if (resolved != null) {
+        applied.add(resolved);
+        rowsByKey.compute(change.key(), (_, _) -> resolved.isDelete() ? null : resolved.values());
+      }
+    }
+    writer.addEvent(event, applied, buildPosition());
+  }
+
+  /** PostgreSQL's connector sends a key change as a delete and an insert at one LSN. */
+  private void checkNewRow(DebeziumChange change, boolean isAtRecordedDelete) {
+    DebeziumEvent event = change.event();
+    boolean followsDelete =
+        change.kind() == Kind.INSERT
+            && lastDelete != null
+            && lastDelete.lsn().equals(event.source().path("lsn"));
+    try {
+      unavailableValues.checkNewRow(
+          change,
+          isAtRecordedDelete
+              ? ambiguousColumnMask
+              : followsDelete && lastDelete != null ? lastDelete.ambiguousColumnMask() : 0);
+    } catch (FoldlakeException e) {
+      if (followsDelete && event.operation() == 'c') {
+        // The old key keeps the table's only copy of the value.
+        writer.discardLastDelete();
+      }
+      throw e;
+    }
+  }
+
+  private void trackDelete(
+      DebeziumChange change, @Nullable String @Nullable [] deletedRow, Delivery delivery) {
+    if (change.isDelete()) {
+      long mask = unavailableValues.computeAmbiguousColumnMask(change, deletedRow);
+      lastDelete = new Delete(change.event().source().path("lsn"), mask);
+      ambiguousColumnMask = delivery == Delivery.REPEATED ? ambiguousColumnMask : mask;
+    } else if (change.kind() != Kind.READ) {
+      lastDelete = null;
+    }
+  }
+
+  private void trackTransaction(
+      DebeziumEvent event, @Nullable EventPosition position, Delivery delivery) {
+    String transactionId = event.source().path("txId").asText();
+    boolean isSameTransaction =
+        (position != null && delivery.isFirstDelivery())
+            ? order.getProgress().hasSameTransaction(position)
+            : transactionId.equals(lastTransactionId);
+    if (!isSameTransaction && delivery.isFirstDelivery()) {
+      duplicateKeys.clearRows();
+    }
+    if (!transactionId.equals(lastTransactionId)) {
+      repeatedDuplicateKeys.clearRows();
+    }
+    lastTransactionId = transactionId;
+  }
+
+  private DuplicateKeys getDuplicateKeys(Delivery delivery) {
+    return delivery.isFirstDelivery() ? duplicateKeys : repeatedDuplicateKeys;
+  }
+
+  /** Returns the change to commit, or null if the stored row remains. */
+  private @Nullable DebeziumChange resolveChange(
+      DebeziumChange change, Delivery delivery, boolean canBeRepeated) {
+    @Nullable String[] storedRow = rowsByKey.get(change.key());
+    DuplicateKeys duplicates = getDuplicateKeys(delivery);
+    trackDelete(change, storedRow, delivery);
+    if (change.kind() == Kind.INSERT && storedRow != null) {
+      duplicates.displaceRow(change, storedRow, canBeRepeated);
+    } else if (change.kind() == Kind.UPDATE || change.isDelete()) {
+      Target row = duplicates.resolveTarget(change, storedRow, canBeRepeated);
+      if (row == Target.UNKNOWN) {
+        unconfirmedValues.addValues(
+            change, decoder.getKeyColumns(), Cause.DUPLICATE_KEY, delivery.isTableAhead());
+      } else if (row == Target.DISPLACED_ROW && delivery.isFirstDelivery()) {
+        // A replay would apply this change to the row that has remained.
+        order.setBarrier(new ReplayBarrier(order.getProgress(), false));
+      }
+      if (row != Target.STORED_ROW) {
+        trackDelete(change, null, delivery);
+        return null;
+      }
+    }
+    if (change.kind() == Kind.UPDATE) {
+      return unavailableValues.completeUpdate(change, storedRow, delivery);
+    }
+    unconfirmedValues.removeReplacedValues(change, new BitSet());
+    return change;
+  }
+
+  private void truncateTable(DebeziumEvent event, Delivery delivery) {
+    getDuplicateKeys(delivery).clearRows();
+    writer.truncateTable(event, buildPosition());
+    unconfirmedValues.removeAllValues();
+    rowsByKey.clear();
+  }
+}

@@ -1,0 +1,87 @@
+package io.foldlake.transfer.debezium;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.text.JsonLinesSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that an import commits with its rows, and from which the next one continues. Its JSON
+ * is stored; see docs/formats/debezium-position.md.
+ *
+ * @param databaseHash of the database whose log {@code progress} refers to, or 0
+ * @param readTimeMillis the time of the last row of a snapshot
+ * @param ambiguousColumnMask of the last delete; see {@link UnavailableValues#checkNewRow}
+ * @param displacedRows see {@link DuplicateKeys#encodeRows}
+ */
+record ImportPosition(
+    int version,
+    int databaseHash,
+    LogProgress progress,
+    long readTimeMillis,
+    long ambiguousColumnMask,
+    @Nullable List<Long> displacedRows,
+    @Nullable ReplayBarrier barrier,
+    SnapshotTracker.@Nullable State snapshot) {
+  static final int VERSION = 3;
+  static final ImportPosition START =
+      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, List.of(), null, null);
+
+  /**
+   * The events that a replay must skip, since the later ones would not undo their effect.
+   *
+   * @param isSuperseded whether a snapshot has replaced their effect, also that of late events
+   */
+  record ReplayBarrier(LogProgress progress, boolean isSuperseded) {}
+
+  /** Reads every version. Throws INVALID_ARGUMENT. */
+  static ImportPosition parsePosition(String text) {
+    String cause = "its version is not between 1 and " + VERSION;
+    try {
+      JsonNode json = JsonLinesSource.MAPPER.readTree(text);
+      int version = json.path("version").asInt();
+      if (version == VERSION) {
+        return JsonLinesSource.MAPPER.treeToValue(json, ImportPosition.class);
+      }
+      if (version == 1 || version == 2) {
+        return convertEarlierVersion(json);
+      }
+    } catch (JsonProcessingException e) {
+      cause = e.getOriginalMessage();
+    }
+    throw FoldlakeException.invalidArgument("source_position=%s cannot be read: %s", text, cause);
+  }
+
+  private static ImportPosition convertEarlierVersion(JsonNode json) {
+    JsonNode event = json.path("event");
+    long lsn = event.path("lsn").asLong();
+    LogProgress progress =
+        new LogProgress(
+            lsn,
+            event.path("previousCommitLsn").asLong(lsn),
+            event.path("transactionId").asLong(),
+            switch (json.path("kind").asText()) {
+              case "INSERT" -> LogProgress.Kind.INSERT;
+              case "UPDATE" -> LogProgress.Kind.UPDATE;
+              default -> LogProgress.Kind.DELETE;
+            },
+            json.path("maxTimeMillis").asLong(),
+            json.path("snapshotLsn").asLong());
+    // These versions did not record the deleted row's columns, and moved values between keys.
+    return new ImportPosition(
+        VERSION,
+        event.path("database").asText().hashCode(),
+        progress,
+        0,
+        -1,
+        List.of(),
+        json.path("hasMovedValues").asBoolean() ? new ReplayBarrier(progress, false) : null,
+        null);
+  }
+
+  String formatPosition() {
+    return JsonLinesSource.MAPPER.valueToTree(this).toString();
+  }
+}

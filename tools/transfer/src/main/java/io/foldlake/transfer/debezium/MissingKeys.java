@@ -1,0 +1,127 @@
+package io.foldlake.transfer.debezium;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableScanner;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys of a table that no commit has written since one of its snapshots. The changelog
+ * has an update even for an identical row, so it records the written keys across restarts.
+ */
+public final class MissingKeys {
+  /** The hashes of this many keys take about 120 MB. */
+  static final int MAX_PASS_KEY_COUNT = 2_000_000;
+
+  private final Table table;
+  private final long baseSnapshotId;
+  private final BufferAllocator allocator;
+
+  public MissingKeys(Table table, long baseSnapshotId, BufferAllocator allocator) {
+    this.table = table;
+    this.baseSnapshotId = baseSnapshotId;
+    this.allocator = allocator;
+  }
+
+  /**
+   * Passes batches of the keys to {@code visitor}, and returns their count. Each pass holds about
+   * {@code passKeyCount} keys: some buckets, or a hash partition of one. Throws SNAPSHOT_EXPIRED.
+   */
+  public long visitKeys(int passKeyCount, Consumer<VectorSchemaRoot> visitor) {
+    long passCount = Math.max(1, Math.ceilDiv(table.describeTable().rowCount(), passKeyCount));
+    int bucketCount = table.getBucketCount();
+    int passBucketCount = (int) Math.max(1, bucketCount / passCount);
+    long partitionCount = Math.ceilDiv(passCount, bucketCount);
+    long keyCount = 0;
+    for (int start = 0; start < bucketCount; start += passBucketCount) {
+      List<Integer> buckets =
+          IntStream.range(start, Math.min(bucketCount, start + passBucketCount)).boxed().toList();
+      for (long index = 0; index < partitionCount; index++) {
+        long partition = index;
+        keyCount +=
+            visitPartition(
+                buckets, hash -> Math.floorMod(hash, partitionCount) == partition, visitor);
+      }
+    }
+    return keyCount;
+  }
+
+  private long visitPartition(
+      List<Integer> buckets, LongPredicate includesHash, Consumer<VectorSchemaRoot> visitor) {
+    long snapshotId = table.describeTable().snapshotId();
+    Set<Long> writtenHashes = readWrittenKeyHashes(buckets, includesHash, snapshotId);
+    ScanRequest request =
+        ScanRequest.ALL_ROWS
+            .withColumns(table.getPrimaryKey())
+            .withBuckets(buckets)
+            .withSnapshot(table.createPosition(snapshotId));
+    long keyCount = 0;
+    try (TableScanner scanner = table.openScanner(request)) {
+      for (var batch = scanner.readBatch(); batch != null; batch = scanner.readBatch()) {
+        List<List<@Nullable Object>> keys =
+            readKeys(batch).parallelStream()
+                .filter(key -> {
+                  long hash = TargetTable.hashValues(key);
+                  return includesHash.test(hash) && !writtenHashes.contains(hash);
+                })
+                .toList();
+        if (!keys.isEmpty()) {
+          try (VectorSchemaRoot keyBatch =
+              ArrowValues.createBatch(table.getKeySchema(), keys, allocator)) {
+            visitor.accept(keyBatch);
+          }
+          keyCount += keys.size();
+        }
+      }
+    }
+    return keyCount;
+  }
+
+  private Set<Long> readWrittenKeyHashes(
+      List<Integer> buckets, LongPredicate includesHash, long endSnapshotId) {
+    Set<Long> hashes = new HashSet<>();
+    ChangelogRequest request =
+        ChangelogRequest.startAfter(table.createPosition(baseSnapshotId))
+            .withEndSnapshotId(endSnapshotId)
+            .withColumns(table.getPrimaryKey())
+            .withBuckets(buckets);
+    try (ChangelogReader reader = table.openChangelogReader(request)) {
+      for (var batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        for (long hash :
+            readKeys(batch.rows()).parallelStream()
+                .mapToLong(TargetTable::hashValues)
+                .filter(includesHash)
+                .toArray()) {
+          hashes.add(hash);
+        }
+      }
+    }
+    return hashes;
+  }
+
+  private List<List<@Nullable Object>> readKeys(VectorSchemaRoot batch) {
+    List<FieldVector> vectors = table.getPrimaryKey().stream().map(batch::getVector).toList();
+    List<List<@Nullable Object>> keys = new ArrayList<>();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      List<@Nullable Object> key = new ArrayList<>(vectors.size());
+      for (FieldVector vector : vectors) {
+        key.add(ArrowValues.readValue(vector, row));
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,252 @@
+package io.foldlake.transfer.debezium;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableDescription;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.debezium.ImportPosition.ReplayBarrier;
+import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.options.DebeziumOptions.MissingKeyAction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a snapshot of the source by the markers of its first and last rows, and then deletes the
+ * keys that it lacks. Incremental snapshots have no such markers, and delete nothing.
+ */
+final class SnapshotTracker {
+  enum Stage {
+    /**
+     * Rows have arrived, but not the first one. The threads of a parallel snapshot can overtake it.
+     */
+    NO_FIRST_ROW,
+    /** Only the first row has arrived, which has no second marker if it is also the last. */
+    FIRST_ROW,
+    STARTED,
+    /** The last row has arrived. */
+    COMPLETE,
+    /** No key remains to be deleted. */
+    FINISHED
+  }
+
+  /**
+   * @param id see {@link DebeziumEvent#hashLogPosition}
+   * @param canBePartial whether the events leave open that the source has further rows
+   * @param baseSnapshotId the table's snapshot before the first row
+   * @param barrier the events before the snapshot. Their replay would write keys that it lacks
+   */
+  record State(
+      int id,
+      Stage stage,
+      boolean canBePartial,
+      long baseSnapshotId,
+      @Nullable LogProgress barrier) {
+    static State createFinished(int id) {
+      return new State(id, Stage.FINISHED, false, 0, null);
+    }
+
+    State withStage(Stage newStage, boolean isUncertain) {
+      return new State(id, newStage, canBePartial || isUncertain, baseSnapshotId, barrier);
+    }
+  }
+
+  private final Table table;
+  private final DebeziumOptions options;
+  private final EventOrder order;
+  private final ChangeWriter writer;
+  private @Nullable State state;
+
+  /** Whether this import has applied the last row of the current snapshot. */
+  private boolean hasAppliedLastRow;
+
+  private boolean hasAppliedFirstRow;
+
+  SnapshotTracker(
+      Table table,
+      DebeziumOptions options,
+      EventOrder order,
+      ChangeWriter writer,
+      @Nullable State state) {
+    this.table = table;
+    this.options = options;
+    this.order = order;
+    this.writer = writer;
+    this.state =
+        options.reappliesEvents() || options.missingKeyAction() == MissingKeyAction.KEEP
+            ? null
+            : state;
+  }
+
+  @Nullable State getState() {
+    return state;
+  }
+
+  @Nullable LogProgress getBarrier() {
+    return state == null ? null : state.barrier();
+  }
+
+  boolean isUnfinished() {
+    return state != null && state.stage() != Stage.FINISHED;
+  }
+
+  /** Takes an event before it is applied, and returns whether it ends the current snapshot. */
+  boolean detectEnd(DebeziumEvent event, Delivery delivery) {
+    if (state == null || state.stage() == Stage.FINISHED) {
+      return false;
+    }
+    if (event.isFullSnapshotRead()) {
+      // A new snapshot supersedes one that an earlier import could not finish.
+      return hasAppliedLastRow && !continuesSnapshot(event);
+    }
+    if (state.stage() == Stage.FIRST_ROW && delivery != Delivery.REPEATED) {
+      state = state.withStage(Stage.COMPLETE, true);
+    }
+    return state.stage() == Stage.COMPLETE;
+  }
+
+  private boolean continuesSnapshot(DebeziumEvent read) {
+    if (state == null || state.id() != read.hashLogPosition()) {
+      return false;
+    }
+    // Two snapshots have one log position if the source was idle, or if the events name none.
+    return !read.isFirstSnapshotRead()
+        || state.stage() == Stage.NO_FIRST_ROW
+        || options.sourceTables().size() > 1
+        || (read.getTimeMillis() != 0
+            && read.getTimeMillis() <= order.getProgress().maxTimeMillis());
+  }
+
+  /**
+   * Records an event before it is applied. {@code followsSignal} says that a blocking snapshot was
+   * requested.
+   */
+  void addEvent(DebeziumEvent event, Delivery delivery, boolean followsSignal) {
+    if (event.isFullSnapshotRead() && continuesSnapshot(event)) {
+      advanceStage(Objects.requireNonNull(state), event);
+    } else if (event.isFullSnapshotRead() && isNewSnapshot(event, delivery)) {
+      state = beginSnapshot(event, followsSignal);
+      hasAppliedFirstRow = true;
+      hasAppliedLastRow = state.stage() == Stage.COMPLETE;
+    } else if (delivery == Delivery.UNORDERED
+        && state != null
+        && state.stage() != Stage.NO_FIRST_ROW) {
+      // This can be a replay, which no barrier skips. The snapshot then follows again.
+      state = null;
+    }
+  }
+
+  private boolean isNewSnapshot(DebeziumEvent read, Delivery delivery) {
+    // Without an order, a replay brings deleted keys back, so its snapshots must delete them again.
+    return delivery == Delivery.UNORDERED
+        ? order.hasBarrier() || read.getTimeMillis() >= order.getProgress().maxTimeMillis()
+        : delivery != Delivery.REPEATED;
+  }
+
+  private void advanceStage(State current, DebeziumEvent read) {
+    if (current.stage() == Stage.FINISHED) {
+      return;
+    }
+    if (read.isLastReadOfTable() && current.stage() != Stage.NO_FIRST_ROW) {
+      state = current.withStage(Stage.COMPLETE, false);
+      hasAppliedLastRow = true;
+    } else if (read.isFirstSnapshotRead() || current.stage() == Stage.FIRST_ROW) {
+      boolean startsAgain = read.isFirstSnapshotRead() && current.stage() != Stage.NO_FIRST_ROW;
+      state = current.withStage(startsAgain ? Stage.FIRST_ROW : Stage.STARTED, false);
+      hasAppliedLastRow = false;
+    }
+  }
+
+  private State beginSnapshot(DebeziumEvent read, boolean followsSignal) {
+    int id = read.hashLogPosition();
+    if (options.missingKeyAction() == MissingKeyAction.KEEP) {
+      return State.createFinished(id);
+    }
+    writer.awaitChanges();
+    TableDescription description = table.describeTable();
+    boolean isAddedSource =
+        order.getProgress().equals(LogProgress.START) && writer.getSources().hasOtherSource(read);
+    if (description.rowCount() == 0 || (isAddedSource && options.missingKeyAction() == null)) {
+      return State.createFinished(id);
+    }
+    // A last row alone is the snapshot of a table with one row, or the end of a longer one.
+    Stage stage =
+        read.isLastReadOfTable()
+            ? Stage.COMPLETE
+            : read.isFirstSnapshotRead() ? Stage.FIRST_ROW : Stage.NO_FIRST_ROW;
+    return new State(
+        id,
+        stage,
+        followsSignal || canBeBlocking(read) || read.isLastReadOfTable(),
+        description.snapshotId(),
+        order.getProgress());
+  }
+
+  /**
+   * A blocking snapshot can have a filter, and has the markers of a whole one. Only PostgreSQL's
+   * events show that the connector has streamed nothing before the snapshot.
+   */
+  private static boolean canBeBlocking(DebeziumEvent read) {
+    EventPosition position = EventPosition.parsePosition(read);
+    return position != null
+        ? position.previousCommitLsn() != null
+        : read.source().has("connector") && !read.isFromPostgres();
+  }
+
+  /**
+   * Deletes the keys that a complete snapshot lacks, and returns whether there was such a snapshot.
+   * {@code event} is the one to repeat after the INVALID_ARGUMENT that this can throw.
+   */
+  boolean finishSnapshot(DebeziumEvent event) {
+    State complete = state;
+    if (complete == null || complete.stage() != Stage.COMPLETE) {
+      return false;
+    }
+    writer.awaitChanges();
+    String doubt =
+        options.missingKeyAction() == MissingKeyAction.DELETE ? null : findDoubt(complete, event);
+    long deletedCount;
+    try {
+      deletedCount =
+          writer.deleteMissingKeys(
+              event,
+              complete.baseSnapshotId(),
+              keys -> {
+                if (doubt != null) {
+                  throw FoldlakeException.invalidArgument(
+                      "line=%d ends a snapshot that lacks key=%.100s, but %s; repeat from that line with --missing-keys delete or keep",
+                      event.lineNumber(),
+                      ArrowValues.formatValue(ArrowValues.readRow(keys, 0)),
+                      doubt);
+                }
+              });
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw e;
+      }
+      throw new FoldlakeException(
+          e.getCode(),
+          ("line=%d ends a snapshot whose first rows are older than the table's changelog_retention, so the"
+                  + " keys that it lacks are not known; raise that option and import a new snapshot, or give --missing-keys keep")
+              .formatted(event.lineNumber()),
+          e);
+    }
+    // An earlier import can have deleted keys before it was interrupted.
+    if (deletedCount > 0 || !hasAppliedFirstRow) {
+      order.setBarrier(
+          new ReplayBarrier(Objects.requireNonNull(complete.barrier()), doubt == null));
+    }
+    state = State.createFinished(complete.id());
+    return true;
+  }
+
+  /** Returns why the source can still have a key that the snapshot lacks, or null. */
+  private @Nullable String findDoubt(State complete, DebeziumEvent event) {
+    if (!writer.getSources().isSoleSource(event)) {
+      return "the table can have rows of other sources";
+    }
+    return complete.canBePartial()
+        ? "its events do not show that it has all rows of the source table"
+        : null;
+  }
+}

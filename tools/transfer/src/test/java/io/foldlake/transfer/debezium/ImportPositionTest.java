@@ -1,0 +1,34 @@
+package io.foldlake.transfer.debezium;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.transfer.debezium.ImportPosition.ReplayBarrier;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class ImportPositionTest {
+  @Test
+  void fitsTheLimitOfASourcePosition() {
+    long lsn = 999_999_999_999_999_999L;
+    long timeMillis = 9_999_999_999_999L;
+    LogProgress progress =
+        new LogProgress(lsn, lsn, timeMillis, LogProgress.Kind.UPDATE, timeMillis, lsn);
+    ImportPosition position =
+        new ImportPosition(
+            ImportPosition.VERSION,
+            Integer.MIN_VALUE,
+            progress,
+            timeMillis,
+            Long.MIN_VALUE,
+            Collections.nCopies(2 * DuplicateKeys.MAX_ENCODED_ROW_COUNT, Long.MIN_VALUE),
+            new ReplayBarrier(progress, false),
+            new SnapshotTracker.State(
+                Integer.MIN_VALUE,
+                SnapshotTracker.Stage.NO_FIRST_ROW,
+                false,
+                Long.MAX_VALUE,
+                progress));
+    assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
+    assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
+  }
+}
