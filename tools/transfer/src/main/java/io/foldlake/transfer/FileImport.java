@@ -274,7 +274,7 @@ public final class FileImport {
   private Schema readFileSchema() throws IOException {
     return options.format() == FileFormat.PARQUET
         ? ParquetSource.readFile(options.file(), ParquetSource::inferSchema)
-        : getSurvey(options.primaryKey()).inferSchema(options.primaryKey());
+        : getSurvey(options.primaryKey()).inferSchema();
   }
 
   private Table createTable(Schema schema) {
@@ -306,7 +306,7 @@ public final class FileImport {
   private synchronized FileSurvey getSurvey(List<String> primaryKey) {
     if (survey == null) {
       try (TextSource source = openSource(primaryKey)) {
-        survey = FileSurvey.surveyFile(source);
+        survey = FileSurvey.surveyFile(source, primaryKey, options);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -2,7 +2,6 @@ package io.foldlake.transfer.csv;
 
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The first row that names the key under one delimiter. Of two such rows, either the earlier is a
@@ -10,7 +9,6 @@ import java.util.Set;
  *
  * @param hasSpaces whether a space follows each delimiter, as in prose
  * @param isValid whether every row below has the fields of this header
- * @param validHeaderLineNumbers the lines of other candidates that can be data below this header
  */
 record CsvHeaderCandidate(
     char delimiter,
@@ -19,8 +17,7 @@ record CsvHeaderCandidate(
     int fieldCount,
     boolean hasSpaces,
     boolean isValid,
-    long validRowCount,
-    Set<Long> validHeaderLineNumbers) {
+    long validRowCount) {
 
   /** Returns the delimiter of the candidate that excludes all others, or refuses the file. */
   static char selectDelimiter(List<CsvHeaderCandidate> candidates) {
@@ -39,26 +36,21 @@ record CsvHeaderCandidate(
         candidates.stream().map(CsvHeaderCandidate::lineNumber).toList());
   }
 
+  /** An invalid reading is no evidence of a title, since the file can be malformed. */
   private boolean isTitleOf(CsvHeaderCandidate header) {
-    if (isPaddedTo(header)) {
-      return true;
-    }
-    if (isValid || !header.isValid || (fieldCount > header.fieldCount && validRowCount > 0)) {
-      return false;
-    }
-    // The last row of a malformed file is always a valid header of no rows.
-    return header.validRowCount > 0 || !validHeaderLineNumbers.contains(header.lineNumber);
+    return isPaddedTo(header)
+        || (fieldCount == 1 && header.fieldCount > 1 && header.isValid && header.validRowCount > 0);
   }
 
+  /** Every line fits a header of one field, so that is no evidence. */
   private boolean isDataOf(CsvHeaderCandidate header) {
-    if (!header.isValid || header.isPaddedTo(this)) {
+    if (!header.isValid || header.isPaddedTo(this) || header.fieldCount == 1) {
       return false;
     }
-    return !isValid
-        || fieldCount < header.fieldCount
-        || (validRowCount == 0
-            && ((header.validRowCount > 1 && !header.hasSpaces)
-                || fieldCount == header.fieldCount));
+    if (fieldCount < header.fieldCount || (fieldCount == header.fieldCount && validRowCount == 0)) {
+      return true;
+    }
+    return !header.hasSpaces && (!isValid || (validRowCount == 0 && header.validRowCount > 1));
   }
 
   /** A spreadsheet appends empty fields to a title, up to the field count of {@code header}. */

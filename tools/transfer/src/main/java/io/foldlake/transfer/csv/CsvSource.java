@@ -14,12 +14,10 @@ import io.foldlake.transfer.text.TextSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +58,8 @@ public final class CsvSource implements TextSource {
           options.delimiter() == null
               ? List.of(Delimiter.values())
               : List.of(options.delimiter())) {
-        CsvSource source = new CsvSource(options, delimiter.character);
-        sources.add(source);
-        if (source.readHeader(keyNames)) {
+        CsvSource source = findHeader(options, delimiter.character, keyNames, sources);
+        if (source != null) {
           sourcesByHeaderLine.merge(
               source.headerLineNumber,
               source,
@@ -79,11 +76,11 @@ public final class CsvSource implements TextSource {
       if (sourcesByHeaderLine.size() > 1) {
         List<CsvHeaderCandidate> candidates = new ArrayList<>();
         for (CsvSource source : sourcesByHeaderLine.values()) {
-          candidates.add(source.validateRows(sourcesByHeaderLine.keySet()));
+          candidates.add(source.validateRows());
         }
-        best = new CsvSource(options, CsvHeaderCandidate.selectDelimiter(candidates));
-        sources.add(best);
-        if (!best.readHeader(keyNames)) {
+        best =
+            findHeader(options, CsvHeaderCandidate.selectDelimiter(candidates), keyNames, sources);
+        if (best == null) {
           throw FoldlakeException.invalidArgument(
               "file=%s changed during the import", options.file());
         }
@@ -101,55 +98,60 @@ public final class CsvSource implements TextSource {
     }
   }
 
-  /** Consumes the rows through the last of {@code headerLineNumbers}, then up to an invalid one. */
-  private CsvHeaderCandidate validateRows(Set<Long> headerLineNumbers) throws IOException {
-    long lastHeaderLineNumber = Collections.max(headerLineNumbers);
+  /**
+   * Returns the source after its header under one delimiter, or null. A title can name the key too.
+   * Adds what it opens to {@code sources}.
+   */
+  private static @Nullable CsvSource findHeader(
+      ImportOptions options, char delimiter, List<String> keyNames, List<CsvSource> sources)
+      throws IOException {
+    CsvSource first = new CsvSource(options, delimiter);
+    sources.add(first);
+    if (!first.readHeader(keyNames, _ -> true)) {
+      return null;
+    }
+    boolean hasOneName = first.columnNames.size() == 1;
+    if (!hasOneName && !first.isPadded) {
+      return first;
+    }
+    CsvSource second = new CsvSource(options, delimiter);
+    sources.add(second);
+    if (!second.readHeader(
+        keyNames,
+        row ->
+            row.headerLineNumber > first.headerLineNumber
+                && row.columnNames.size() > 1
+                && (hasOneName || !row.isPadded))) {
+      return first;
+    }
+    if (second.columnNames.size() > first.columnNames.size()) {
+      return second;
+    }
+    throw FoldlakeException.invalidArgument(
+        "each of lines=[%d, %d] can be the header; delete the first if it is a title, or else the spaces after its delimiters",
+        first.headerLineNumber, second.headerLineNumber);
+  }
+
+  /** Consumes the rows up to an invalid one. */
+  private CsvHeaderCandidate validateRows() throws IOException {
     long validRowCount = 0;
     boolean isValid = true;
-    Set<Long> validHeaderLineNumbers = new HashSet<>();
     try {
-      for (long lineNumber = headerLineNumber; isValid || lineNumber < lastHeaderLineNumber; ) {
-        CsvSplitter.Text text =
-            splitter.readRows(
-                lineNumber < lastHeaderLineNumber ? 1 : MAX_BATCH_ROW_COUNT, isPadded);
-        if (text == null) {
-          break;
-        }
-        lineNumber = text.lineNumber();
-        List<TextRecord> records;
-        try {
-          records = CsvRowParser.parseRows(text, delimiter, isPadded, (field, _, _) -> field);
-        } catch (CsvRowParser.MalformedRowException _) {
-          isValid = false;
-          continue;
-        }
-        for (TextRecord record : records) {
-          if (isBlankRow(record)) {
-            continue;
-          }
-          if (!hasHeaderFields(record)) {
-            isValid = false;
-            break;
-          }
-          validRowCount++;
-          if (headerLineNumbers.contains(record.getLineNumber())) {
-            validHeaderLineNumbers.add(record.getLineNumber());
+      for (CsvSplitter.Text text;
+          isValid && (text = splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
+        for (TextRecord record :
+            CsvRowParser.parseRows(text, delimiter, isPadded, (field, _, _) -> field)) {
+          if (isValid && !isBlankRow(record)) {
+            isValid = hasHeaderFields(record);
+            validRowCount += isValid ? 1 : 0;
           }
         }
       }
     } catch (CsvRowParser.MalformedRowException _) {
-      // The splitter found no end of a row.
       isValid = false;
     }
     return new CsvHeaderCandidate(
-        delimiter,
-        headerLineNumber,
-        headerLine,
-        fieldCount,
-        isPadded,
-        isValid,
-        validRowCount,
-        validHeaderLineNumbers);
+        delimiter, headerLineNumber, headerLine, fieldCount, isPadded, isValid, validRowCount);
   }
 
   /** Returns whether {@link #selectNamedFields} accepts {@code record}. */
@@ -162,7 +164,8 @@ public final class CsvSource implements TextSource {
     }
   }
 
-  private boolean readHeader(List<String> keyNames) throws IOException {
+  private boolean readHeader(List<String> keyNames, Predicate<CsvSource> isHeader)
+      throws IOException {
     for (int rowCount = 0; rowCount < MAX_HEADER_ROW_COUNT; rowCount++) {
       TextRecord record;
       try {
@@ -190,7 +193,9 @@ public final class CsvSource implements TextSource {
                 .map(name -> ColumnNames.findName(name, columnNames).orElseThrow())
                 .mapToInt(name -> fieldIndexes[columnNames.indexOf(name)])
                 .toArray();
-        return true;
+        if (isHeader.test(this)) {
+          return true;
+        }
       }
     }
     return false;

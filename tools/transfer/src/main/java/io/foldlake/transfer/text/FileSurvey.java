@@ -1,6 +1,8 @@
 package io.foldlake.transfer.text;
 
 import io.foldlake.transfer.commit.ColumnNames;
+import io.foldlake.transfer.options.FileFormat;
+import io.foldlake.transfer.options.ImportOptions;
 import io.foldlake.transfer.value.ColumnSurvey;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -26,7 +28,8 @@ public record FileSurvey(
    * Reads on this thread, while others parse the next blocks and survey the previous, a column
    * each.
    */
-  public static FileSurvey surveyFile(TextSource source) throws IOException {
+  public static FileSurvey surveyFile(
+      TextSource source, List<String> primaryKey, ImportOptions options) throws IOException {
     List<ColumnSurvey> columns = new ArrayList<>();
     Deque<CompletableFuture<List<TextRecord>>> blocks = new ArrayDeque<>();
     CompletableFuture<?> previousBlock = CompletableFuture.completedFuture(null);
@@ -37,7 +40,12 @@ public record FileSurvey(
         blocks.add(CompletableFuture.supplyAsync(block::parseRecords));
       }
       while (columns.size() < source.getColumnNames().size()) {
-        columns.add(new ColumnSurvey());
+        String name = source.getColumnNames().get(columns.size());
+        columns.add(
+            new ColumnSurvey(
+                ColumnNames.findName(name, primaryKey).isPresent(),
+                source.canGroupDigitsByDot(),
+                options.decimalMark() != null || options.format() != FileFormat.CSV));
       }
       while (blocks.size() > (block == null ? 0 : PARSED_BLOCK_COUNT)) {
         List<TextRecord> records = Tasks.joinTask(blocks.remove());
@@ -66,15 +74,12 @@ public record FileSurvey(
     return CompletableFuture.allOf(tasks);
   }
 
-  public Schema inferSchema(List<String> primaryKey) {
+  public Schema inferSchema() {
     return new Schema(
         IntStream.range(0, columnNames.size())
-            .mapToObj(index -> {
-              boolean isKey = ColumnNames.findName(columnNames.get(index), primaryKey).isPresent();
-              return Field.nullable(
-                  columnNames.get(index),
-                  columns.get(index).inferType(stringColumns.get(index), isKey));
-            })
+            .mapToObj(index ->
+                Field.nullable(
+                    columnNames.get(index), columns.get(index).inferType(stringColumns.get(index))))
             .toList());
   }
 }

@@ -5,6 +5,7 @@ import io.foldlake.transfer.options.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -26,12 +27,20 @@ public final class ColumnSurvey {
 
   private static final Pattern WHOLE_NUMBER =
       Pattern.compile("-?\\d{1,%d}\\.0+".formatted(SAFE_INTEGER_DIGIT_COUNT));
+
+  /**
+   * Numbers that can also be an address, a telephone number, a part number such as 12E3, or a name.
+   */
+  private static final Pattern CODE =
+      Pattern.compile("\\d{1,3}([.\\h]\\d{3}){2,}|\\d+[eE]\\d+|Nan|NAN|INF");
+
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final long MAX_EXACT_DOUBLE_INTEGER = 1L << 53;
 
   private final Set<DecimalMark> possibleMarks = EnumSet.allOf(DecimalMark.class);
   private final Set<DecimalMark> integerMarks = EnumSet.allOf(DecimalMark.class);
   private final Set<DateOrder> possibleOrders = EnumSet.allOf(DateOrder.class);
+  private final Set<String> booleanTexts = new HashSet<>();
   private boolean hasValues;
   private boolean canBeBoolean = true;
   private boolean canBeInteger = true;
@@ -47,14 +56,45 @@ public final class ColumnSurvey {
   private boolean hasOffset;
   private boolean lacksOffset;
 
+  /** Null unless the column is a part of the key. */
+  private final @Nullable KeySpellings keySpellings;
+
+  private final boolean canGroupDigitsByDot;
+  private final boolean hasGivenMark;
+  private boolean hasNullWord;
+
+  /** Whether a number does not have the form of a {@link #CODE}. */
+  private boolean hasQuantityForm;
+
+  private boolean hasDottedGroups;
+  private boolean hasComma;
+
+  ColumnSurvey() {
+    this(false, false, false);
+  }
+
+  /** {@code hasGivenMark} says that an option or the file format states how numbers are written. */
+  public ColumnSurvey(boolean isKey, boolean canGroupDigitsByDot, boolean hasGivenMark) {
+    keySpellings = isKey ? new KeySpellings() : null;
+    this.canGroupDigitsByDot = canGroupDigitsByDot;
+    this.hasGivenMark = hasGivenMark;
+  }
+
   public void addValue(@Nullable String value) {
     String text = value == null ? "" : value.strip();
     if (ValueParser.isNullText(text)) {
+      hasNullWord |= !text.isEmpty();
       return;
+    }
+    if (keySpellings != null) {
+      keySpellings.addText(text);
     }
     hasValues = true;
     canBeBoolean =
         canBeBoolean && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
+    if (canBeBoolean && keySpellings != null) {
+      booleanTexts.add(text);
+    }
     hasAmbiguousDot = hasAmbiguousDot || NumberText.hasAmbiguousDot(text);
     if (!possibleMarks.isEmpty()) {
       addNumber(text);
@@ -68,6 +108,15 @@ public final class ColumnSurvey {
     boolean isShort = text.length() < MAX_NUMBER_LENGTH;
     boolean isPlainInteger = isShort && NumberText.isPlainNumber(text, false);
     String number = isPlainInteger ? text : applyMarks(text, isShort);
+    if (isPlainInteger) {
+      hasQuantityForm = true;
+      if (keySpellings != null) {
+        keySpellings.addNumber(0, text, text);
+        keySpellings.addNumber(1, text, text);
+      }
+    } else if (number != null) {
+      classifyNumber(text);
+    }
     // A leading zero or plus marks a code, such as a postal code or a telephone number.
     if (number == null || text.startsWith("+") || hasLeadingZero(number)) {
       canBeInteger = false;
@@ -87,6 +136,32 @@ public final class ColumnSurvey {
     }
   }
 
+  private void classifyNumber(String text) {
+    hasDottedGroups |= text.indexOf('.') != text.lastIndexOf('.');
+    hasComma |= text.indexOf(',') >= 0;
+    hasQuantityForm = hasQuantityForm || !CODE.matcher(text).matches();
+  }
+
+  /**
+   * Returns whether the values that can be read as numbers are not as likely to be codes or words.
+   */
+  private boolean hasNumbers() {
+    return hasGivenMark
+        || (hasQuantityForm && (!hasDottedGroups || canGroupDigitsByDot || hasComma));
+  }
+
+  private boolean canMergeKeys(Set<? extends Enum<?>> conventions) {
+    KeySpellings spellings = keySpellings;
+    return spellings != null
+        && (hasNullWord
+            || conventions.stream()
+                .anyMatch(convention -> spellings.canMergeTexts(getIndex(convention))));
+  }
+
+  private static int getIndex(Enum<?> convention) {
+    return convention == DecimalMark.DOT || convention == DateOrder.DMY ? 0 : 1;
+  }
+
   private static boolean hasLeadingZero(String number) {
     int start = number.startsWith("-") ? 1 : 0;
     return number.length() > start + 1
@@ -100,6 +175,9 @@ public final class ColumnSurvey {
     for (DecimalMark mark : DecimalMark.values()) {
       String reading =
           possibleMarks.contains(mark) && isShort ? NumberText.normalizeNumber(text, mark) : null;
+      if (reading != null && keySpellings != null) {
+        keySpellings.addNumber(getIndex(mark), text, reading);
+      }
       if (reading == null) {
         possibleMarks.remove(mark);
       } else if (!NumberText.isPlainNumber(reading, false)) {
@@ -148,7 +226,9 @@ public final class ColumnSurvey {
       fitsNanoseconds &= temporal.fitsNanoseconds();
       hasOffset |= temporal.offset() != null;
       lacksOffset |= temporal.offset() == null;
-      if (TemporalText.startsWithYear(text)) {
+      if (keySpellings != null) {
+        keySpellings.addTime(getIndex(order), text, temporal);
+      } else if (TemporalText.startsWithYear(text)) {
         break;
       }
     }
@@ -168,11 +248,15 @@ public final class ColumnSurvey {
     return possibleOrders.stream().findFirst().filter(_ -> possibleOrders.size() == 1);
   }
 
-  public ArrowType inferType(boolean hasStringValues, boolean isKey) {
-    if (hasValues && !hasStringValues) {
-      if (canBeBoolean) {
-        return ArrowType.Bool.INSTANCE;
-      }
+  public ArrowType inferType(boolean hasStringValues) {
+    boolean isKey = keySpellings != null;
+    if (hasValues && !hasStringValues && canBeBoolean) {
+      long valueCount = booleanTexts.stream().map(Boolean::parseBoolean).distinct().count();
+      return isKey && (hasNullWord || valueCount < booleanTexts.size())
+          ? ArrowType.Utf8.INSTANCE
+          : ArrowType.Bool.INSTANCE;
+    }
+    if (hasValues && !hasStringValues && hasNumbers() && !canMergeKeys(possibleMarks)) {
       // A key cannot be a double, and a data frame writes integers as 1.0 once one was missing.
       if (canBeInteger
           && (integerMarks.containsAll(possibleMarks) || (isKey && hasOnlyWholeNumbers))) {
@@ -188,6 +272,7 @@ public final class ColumnSurvey {
     }
     if (!hasValues
         || possibleOrders.isEmpty()
+        || canMergeKeys(possibleOrders)
         || (hasOffset && lacksOffset)
         || (hasNanoseconds && !fitsNanoseconds)) {
       return ArrowType.Utf8.INSTANCE;

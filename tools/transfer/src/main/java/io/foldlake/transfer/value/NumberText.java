@@ -19,7 +19,7 @@ public final class NumberText {
 
   private static Pattern compilePattern(String mark, String separator) {
     return Pattern.compile(
-        "([+\\-\\u2212]?)(?=%1$s?\\d)([1-9]\\d{0,2}+(?:[%2$s\\h'\\u2019]\\d{3}){1,100}|\\d*+)(?:%1$s(\\d*+))?([eE][+-]?\\d{1,3})?"
+        "([+\\-\\u2212]?)(?=%1$s?\\d)([1-9]\\d{0,2}+(?:(?:%2$s\\d{3}){1,100}|(?:\\h\\d{3}){1,100}|(?:['\\u2019]\\d{3}){1,100})|\\d*+)(?:%1$s(\\d*+))?([eE][+-]?\\d{1,3})?"
             .formatted(mark, separator));
   }
 

@@ -10,6 +10,7 @@ import io.foldlake.transfer.text.FileSurvey;
 import io.foldlake.transfer.text.JsonLinesSource;
 import io.foldlake.transfer.text.TextRecord;
 import io.foldlake.transfer.text.TextSource;
+import io.foldlake.transfer.value.ColumnSurvey;
 import io.foldlake.transfer.value.ValueParser;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,6 +18,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,13 +60,12 @@ class TextParsingTest {
   private List<Object> readColumn(ImportOptions options) throws IOException {
     FileSurvey survey;
     try (TextSource source = openSource(options)) {
-      survey = FileSurvey.surveyFile(source);
+      survey = FileSurvey.surveyFile(source, options.primaryKey(), options);
     }
     List<Object> values = new ArrayList<>();
     try (TextSource source = openSource(options);
         BufferAllocator allocator = new RootAllocator();
-        FieldVector vector =
-            survey.inferSchema(options.primaryKey()).getFields().get(1).createVector(allocator)) {
+        FieldVector vector = survey.inferSchema().getFields().get(1).createVector(allocator)) {
       ValueParser parser =
           new ValueParser(options, source.canGroupDigitsByDot(), () -> survey.columns().get(1));
       for (TextSource.Block block; (block = source.readBlock()) != null; ) {
@@ -126,6 +127,10 @@ class TextParsingTest {
               1.234 | 2.5 | [1.234, 2.5]
               1.234 | 2,5 | [1234.0, 2.5]
               1,234 | 1,234,567 | [1234, 1234567]
+              192.168.100.201 | 192.168.178.120 | [192.168.100.201, 192.168.178.120]
+              612 345 678 | 698 765 432 | [612 345 678, 698 765 432]
+              100,200 300,400 | 7 | [100,200 300,400, 7]
+              12E3 | 14E2 | [12E3, 14E2]
               00123 | 7 | [00123, 7]
               -007 | -7 | [-007, -7]
               −007 | -7 | [−007, -7]
@@ -160,6 +165,7 @@ class TextParsingTest {
           id,name\\n\\n1,a,b | line=3 has a value in field=3
           id,name\\n1,a\\n2 | line=3 has 1 fields
           id,name\\n1,"a"b | line=2 is not valid CSV
+          Sorted by city, id\\nid,city\\n1,Cork | each of lines=[1, 2] can be the header
           key,name\\n1,a | key columns=[id]
           """)
   void refusesAmbiguousAndMalformedFiles(String content, String expectedMessage) {
@@ -180,10 +186,12 @@ class TextParsingTest {
       strings = {
         "id, city and weight;;\nid;city;weight, kg\n1;Cork;1,5\n",
         "Sorted by city, id\t\t\r\nid\tcity\tweight, kg\r\n1\tCork\t1.5\r\n",
-        "Sorted by city, id\nid\tcity\tweight, kg\n1\tCork\t1.5\n",
-        "Freight | id | January\nid,city\n1,Cork\n"
+        "ID\nid;city\n1;Cork\n",
+        "id\nJanuary\n\nid,city\n1,Cork\n",
+        "id;;\nid;city;weight\n1;Cork;2\n",
+        "Sorted by city, id\nid,city,weight\n1,Cork,2\n"
       })
-  void skipsATitleThatNamesTheKeyUnderAnotherDelimiter(String content) throws IOException {
+  void skipsATitleThatNamesTheKey(String content) throws IOException {
     assertThat(readCsvColumn(content)).containsExactly("Cork");
   }
 
@@ -194,6 +202,10 @@ class TextParsingTest {
         "id,checks\n1,visa;id;ticket\n2,visa;photo;ticket\n",
         "Title\n,\n,\n,\nid\tchecks\n1\tvisa,id,ticket\n",
         "id, city and weight\nJanuary 7, 2027\nid;city;weight, kg\n",
+        "Sorted by city, id\nid\tcity\tweight, kg\n1\tCork\t1.5\n",
+        "Freight | id | January\nid,city\n1,Cork\n",
+        "id,checks\n1\n2,visa;id;ticket\n3,visa;photo;ticket\n",
+        "id\nid;city\n1;Cork;extra\n",
         "id,checks\n1\n2,visa;id;ticket\n",
         "id,checks\n1,\"a\"b\n2,visa;id;ticket\n"
       })
@@ -216,21 +228,54 @@ class TextParsingTest {
     "-1.00,2.0,Int",
     "1.0,1.5,Utf8",
     "9007199254740993.0,1,Utf8",
-    "01.0,1,Utf8"
+    "01.0,1,Utf8",
+    "7,7,Int",
+    "1 000,999,Int",
+    "1 000,1000,Utf8",
+    "1.0,1,Utf8",
+    "-0,0,Utf8",
+    "1,NA,Utf8",
+    "true,FALSE,Bool",
+    "true,TRUE,Utf8",
+    "7.1.2027,25.12.2027,Date",
+    "2024.1.1,2024.01.01,Utf8",
+    "2027-01-07T01:00+01:00,2027-01-07T00:00Z,Utf8"
   })
-  void infersAnIntegerKeyFromWholeNumbers(String first, String second, String expectedType)
+  void infersAKeyTypeThatMergesNoTexts(String first, String second, String expectedType)
       throws IOException {
     byte[] content =
         ("id,value\n" + first + ",a\n" + second + ",b\n").getBytes(StandardCharsets.UTF_8);
-    try (TextSource source = openSource(writeFile(content, FileFormat.CSV))) {
+    ImportOptions options = writeFile(content, FileFormat.CSV);
+    try (TextSource source = openSource(options)) {
       assertThat(
-              FileSurvey.surveyFile(source)
-                  .inferSchema(List.of("id"))
+              FileSurvey.surveyFile(source, List.of("id"), options)
+                  .inferSchema()
                   .findField("id")
                   .getType()
                   .getTypeID())
           .hasToString(expectedType);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Int,1 000", "Timestamp,1970-01-01T00:00:00.5Z"})
+  void findsASecondSpellingAmongMillionsOfKeys(String type, String secondSpelling) {
+    ColumnSurvey survey = new ColumnSurvey(true, false, false);
+    for (int index = 0; index < 2_200_000; index++) {
+      survey.addValue(
+          type.equals("Int") ? Integer.toString(index) : Instant.ofEpochMilli(index).toString());
+    }
+    assertThat(survey.inferType(false).getTypeID()).hasToString(type);
+    survey.addValue(secondSpelling);
+    assertThat(survey.inferType(false).getTypeID()).hasToString("Utf8");
+  }
+
+  @Test
+  void groupsDigitsByDotsOnlyWithSemicolonsOrADecimalComma() throws IOException {
+    assertThat(readCsvColumn("id,version\n1,1.100.200\n2,3\n")).containsExactly("1.100.200", "3");
+    assertThat(readCsvColumn("id;amount\n1;1.100.200\n2;3\n")).containsExactly(1_100_200L, 3L);
+    assertThat(readCsvColumn("id,amount\n1,1.100.200\n2,\"3,5\"\n"))
+        .containsExactly(1_100_200.0, 3.5);
   }
 
   @ParameterizedTest
