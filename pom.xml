@@ -38,6 +38,7 @@
     <module>connectors/jdbc</module>
     <module>tools/transfer</module>
     <module>benchmarks</module>
+    <module>benchmarks/floors</module>
     <module>tools/cli</module>
     <module>tests/fault</module>
     <module>tests/integration</module>
