@@ -20,7 +20,8 @@ public record Catalog(
     DroppedNames.Image droppedNames,
     List<TokenState> tokens,
     NavigableMap<String, PinSummary> pins,
-    List<VersionGap> versionGaps) {
+    List<VersionGap> versionGaps,
+    CatalogHistory history) {
   /** Both bounds are exclusive. */
   public record VersionGap(long afterVersion, long beforeVersion) {}
 
@@ -39,6 +40,7 @@ public record Catalog(
         DroppedNames.Image.EMPTY,
         List.of(),
         Collections.emptyNavigableMap(),
-        List.of());
+        List.of(),
+        CatalogHistory.EMPTY);
   }
 }

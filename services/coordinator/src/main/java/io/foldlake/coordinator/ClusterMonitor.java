@@ -457,6 +457,7 @@ final class ClusterMonitor {
         storage,
         versions,
         gate.findProblem(),
+        leadership.state().getHistory().listUnacceptedLosses(),
         Map.of());
   }
 

@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.rpc.NodeVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param storage by node id
  * @param versions by node id, of the nodes that have sent this leader a heartbeat
  * @param catalogProblem why the leader cannot confirm its catalog and serves no table, or null
+ * @param possibleLosses those that no operator has accepted
  * @param members of the coordinator group, by address
  */
 public record ClusterStatus(
@@ -22,6 +24,7 @@ public record ClusterStatus(
     SortedMap<String, StorageStatus> storage,
     SortedMap<String, NodeVersion> versions,
     @Nullable String catalogProblem,
+    List<CatalogHistory.PossibleLoss> possibleLosses,
     Map<String, MemberState> members) {
   /** Whether a member of the coordinator group accepts entries, and so counts for the quorum. */
   public enum MemberState {
@@ -34,7 +37,8 @@ public record ClusterStatus(
     for (String address : log.listMemberAddresses()) {
       states.put(address, log.isMemberActive(address) ? MemberState.ACTIVE : MemberState.INACTIVE);
     }
-    return new ClusterStatus(view, leaderNodeId, storage, versions, catalogProblem, states);
+    return new ClusterStatus(
+        view, leaderNodeId, storage, versions, catalogProblem, possibleLosses, states);
   }
 
   /** Returns whether copies are still moving to the latest generation of the placement map. */

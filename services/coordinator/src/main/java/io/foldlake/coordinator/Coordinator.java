@@ -74,6 +74,9 @@ public interface Coordinator {
   /** Stops all requests for tables, and all deletions, until a catalog check has passed. */
   void markCatalogOutdated();
 
+  /** Adds to the catalog's history, without storing a catalog copy. */
+  void mergeHistory(CatalogHistory history);
+
   /** Records that the versions in {@code gap} belong to another history, and continues after it. */
   void skipVersions(Catalog.VersionGap gap);
 

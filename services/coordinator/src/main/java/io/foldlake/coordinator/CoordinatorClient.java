@@ -140,10 +140,13 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void mergeHistory(CatalogHistory history) {
+    submitCommand(new Command.MergeHistory(history));
+  }
+
+  @Override
   public void skipVersions(Catalog.VersionGap gap) {
-    submitCommand(
-        new Command.FinishRestore(
-            gap.afterVersion(), null, null, Command.CheckCoverage.PARTIAL, gap.beforeVersion()));
+    submitCommand(Command.FinishRestore.skipGap(gap));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
@@ -148,6 +149,7 @@ public final class ClusterInspector {
         status.leaderNodeId(),
         List.of(),
         status.catalogProblem(),
+        status.possibleLosses().stream().map(PossibleLoss::description).toList(),
         storeError == null && hasLostCluster(),
         getReplicaCount(status.view()),
         status.isRebalancing(),
@@ -188,6 +190,7 @@ public final class ClusterInspector {
         null,
         unreachable,
         null,
+        List.of(),
         false,
         getReplicaCount(view),
         false,

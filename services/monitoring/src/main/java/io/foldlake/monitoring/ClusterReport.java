@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     view, and there are no tables
  * @param unreachableCoordinators without a leader, the coordinators that do not answer the gateway
  * @param catalogProblem why the leader serves no table, or null
+ * @param possibleLosses the evidence of lost changes that no operator has accepted
  * @param hasLostCluster whether the object store has tables of coordinators that were lost
  * @param replicaCount 0 if an external object store holds the objects
  */
@@ -31,6 +32,7 @@ record ClusterReport(
     @Nullable String leader,
     List<String> unreachableCoordinators,
     @Nullable String catalogProblem,
+    List<String> possibleLosses,
     boolean hasLostCluster,
     int replicaCount,
     boolean isRebalancing,
@@ -107,6 +109,7 @@ record ClusterReport(
         leader,
         unreachableCoordinators,
         catalogProblem,
+        possibleLosses,
         hasLostCluster,
         replicaCount,
         isRebalancing,

@@ -76,6 +76,14 @@ final class Diagnosis {
           "Start the storage nodes with their disks. If they are lost, accept the loss of what only they held:",
           "foldlake cluster recover --allow-missing-nodes");
     }
+    if (!report.possibleLosses().isEmpty()) {
+      addProblem(
+          Code.POSSIBLE_LOSS,
+          "Most coordinators have restarted, and the stored files could not confirm that they have every commit: %s."
+              .formatted(String.join("; ", report.possibleLosses())),
+          "Nothing is lost if the coordinators kept their current directories. Otherwise compare the tables with their sources, and restart their readers from a scan. Then run:",
+          "foldlake cluster recover --allow-missing-nodes");
+    }
     if (report.hasLostCluster()) {
       addProblem(
           Code.CLUSTER_UNRECOVERED,

@@ -33,6 +33,7 @@ record Problem(
   enum Code {
     NO_QUORUM(Severity.CRITICAL),
     CATALOG_UNCONFIRMED(Severity.CRITICAL),
+    POSSIBLE_LOSS(Severity.CRITICAL),
     CLUSTER_UNRECOVERED(Severity.CRITICAL),
     TOO_FEW_STORAGE_NODES(Severity.CRITICAL),
     NO_WORKER(Severity.CRITICAL),

@@ -26,6 +26,7 @@ class DiagnosisTest {
   private final List<Activity.Point> points = new ArrayList<>();
   private int replicaCount = 3;
   private String catalogProblem;
+  private List<String> possibleLosses = List.of();
   private FileState fileState = FileState.COMPLETE;
   private long underReplicatedCount;
 
@@ -67,6 +68,7 @@ class DiagnosisTest {
         "n0",
         List.of(),
         catalogProblem,
+        possibleLosses,
         false,
         replicaCount,
         false,
@@ -75,6 +77,16 @@ class DiagnosisTest {
         nodes,
         tables,
         new Activity(2000, points, NodeUsage.CLASSES, Map.of()));
+  }
+
+  @Test
+  void reportsAPossibleLoss() {
+    possibleLosses = List.of("manifest m is left out");
+    assertThat(findProblems())
+        .singleElement()
+        .asString()
+        .containsIgnoringCase("possible_loss")
+        .contains(possibleLosses.getFirst());
   }
 
   @Test

@@ -6,6 +6,8 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.CatalogCheck;
+import io.foldlake.coordinator.CatalogHistory;
+import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -95,6 +97,7 @@ final class CatalogComparison {
   List<RecoveryReport> finishCheck(boolean hasWaitEnded, boolean isDryRun) {
     RecoveryMarker.checkNotSuperseded(survey.getMarkers(), clusterId);
     restoreLaterPlacement();
+    skipOtherHistory();
     if (acceptsLoss) {
       quorum.requireComplete(survey.getListing());
     } else {
@@ -169,6 +172,59 @@ final class CatalogComparison {
           "the coordinators had placement_version=%d and the storage nodes have %d, so the check starts again"
               .formatted(check.placement().version(), latest.version()));
     }
+  }
+
+  /**
+   * Ends this check if a copy of a higher version does not descend from a state that has stored
+   * copies itself. The next check finds that version among the skipped ones.
+   */
+  private void skipOtherHistory() {
+    if (listLaterCopies().isEmpty()) {
+      return;
+    }
+    Catalog catalog = check.catalog();
+    List<CatalogCopy.Name> readableNames = CatalogCopy.filterReadable(context.store(), storedNames);
+    List<CatalogCopy.Name> otherNames =
+        readableNames.stream()
+            .filter(name ->
+                !CatalogCopy.readCopy(context.store(), name)
+                    .getHistory()
+                    .descendsFrom(catalog.history()))
+            .toList();
+    if (otherNames.size() < readableNames.size()
+        && otherNames.stream().anyMatch(name -> name.getVersion() > catalog.version())) {
+      var gap =
+          new Catalog.VersionGap(
+              catalog.version(),
+              LostCounters.skipLostValues(context.scheduler(), storedNames.getLast().getVersion()));
+      context
+          .coordinator()
+          .finishCatalogCheck(
+              check, List.of(Command.FinishRestore.skipGap(gap), new Command.MarkOutdated(null)));
+      throw createRefusal(
+          "a catalog copy belongs to another history than the coordinators', so the check starts again");
+    }
+  }
+
+  /** Returns the history of {@code catalog}, with this check and its possible losses. */
+  private CatalogHistory extendHistory(Catalog catalog) {
+    var finder = new PossibleLosses(context, survey);
+    List<PossibleLoss> losses = new ArrayList<>();
+    for (TableState table : catalog.tables()) {
+      if (table.committerNodeId() != null) {
+        losses.addAll(
+            finder.listTornManifests(
+                restoredTables.getOrDefault(table.tableName(), table), quorum));
+      }
+    }
+    // The nodes of a new cluster are empty too.
+    if (!acceptsLoss && !(storedNames.isEmpty() && catalog.tables().isEmpty())) {
+      finder.findEmptiedNodes(clusterId, check.placement()).ifPresent(losses::add);
+    }
+    return catalog
+        .history()
+        .mergeHistory(
+            new CatalogHistory(List.of(context.scheduler().generateRandomLong()), losses));
   }
 
   /** Throws unless the survey is enough to tell whether the state is old. */
@@ -400,6 +456,7 @@ final class CatalogComparison {
                   map.replicaCount(),
                   map.generations())));
     }
+    commands.add(new Command.MergeHistory(extendHistory(catalog)));
     commands.add(
         new Command.FinishRestore(
             catalog.version(),

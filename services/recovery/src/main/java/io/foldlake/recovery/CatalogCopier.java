@@ -146,7 +146,8 @@ public final class CatalogCopier implements AutoCloseable {
             catalog.droppedTableIds(),
             catalog.droppedNames(),
             catalog.tokens(),
-            catalog.pins())
+            catalog.pins(),
+            catalog.history())
         .writeCopy(
             context.store(),
             new CatalogCopy.Name(

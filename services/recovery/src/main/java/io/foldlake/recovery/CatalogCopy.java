@@ -6,6 +6,7 @@ import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.CatalogHistory;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -40,12 +41,13 @@ record CatalogCopy(
     List<String> droppedTableIds,
     DroppedNames.@Nullable Image droppedNames,
     @Nullable List<TokenState> tokens,
-    @Nullable NavigableMap<String, PinSummary> pins) {
+    @Nullable NavigableMap<String, PinSummary> pins,
+    @Nullable CatalogHistory history) {
   static final String NAMESPACE = "catalog";
   private static final Pattern NAME =
       Pattern.compile(NAMESPACE + "/([0-2])/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
   private static final RecordEnvelope<CatalogCopy> ENVELOPE =
-      new RecordEnvelope<>("FLCC", 4, CatalogCopy.class);
+      new RecordEnvelope<>("FLCC", 5, CatalogCopy.class);
 
   /** The index of the constant is the placement key of the name. */
   enum Kind {
@@ -83,6 +85,10 @@ record CatalogCopy(
 
   private NavigableMap<String, PinSummary> getPins() {
     return requireNonNullElse(pins, new TreeMap<>());
+  }
+
+  CatalogHistory getHistory() {
+    return requireNonNullElse(history, CatalogHistory.EMPTY);
   }
 
   long getWallTimeMillis() {
@@ -169,7 +175,8 @@ record CatalogCopy(
                 requireNonNullElse(copy.droppedNames, DroppedNames.Image.EMPTY),
                 requireNonNullElse(copy.tokens, List.of()),
                 copy.getPins(),
-                base.versionGaps());
+                base.versionGaps(),
+                base.history());
         break;
       }
     }
@@ -198,6 +205,7 @@ record CatalogCopy(
       }
     }
     tables.sort(Comparator.comparing(TableState::tableName));
+    CatalogCopy newestCopy = readCopy(store, names.getLast());
     return new Merged(
         new Catalog(
             names.getLast().getVersion(),
@@ -206,8 +214,9 @@ record CatalogCopy(
             catalog.droppedNames(),
             catalog.tokens(),
             pins,
-            base.versionGaps()),
-        readCopy(store, names.getLast()));
+            base.versionGaps(),
+            base.history().mergeHistory(newestCopy.getHistory())),
+        newestCopy);
   }
 
   static TableState assignUniqueName(TableState table) {
@@ -231,7 +240,8 @@ record CatalogCopy(
         catalog.droppedTableIds(),
         catalog.droppedNames(),
         catalog.tokens(),
-        catalog.pins());
+        catalog.pins(),
+        catalog.history());
   }
 
   static CatalogCopy readCopy(ObjectStore store, Name name) {

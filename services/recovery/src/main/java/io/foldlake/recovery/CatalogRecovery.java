@@ -8,6 +8,8 @@ import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.CatalogHistory;
+import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -37,11 +39,14 @@ public final class CatalogRecovery {
       @Nullable TableState state,
       boolean isLost,
       long timeMillis,
+      List<PossibleLoss> losses,
       RecoveryReport report) {}
 
+  /** {@code unmarkedClusterIds} are those of {@link LostClusters#selectUnmarkedClusterIds}. */
   private record Plan(
       StorageSurvey survey,
       List<String> clusterIds,
+      Set<String> unmarkedClusterIds,
       List<LostCluster> clusters,
       List<RecoveredTable> tables,
       List<RecoveryReport> lostCopyReports) {}
@@ -62,6 +67,12 @@ public final class CatalogRecovery {
         new UnconfirmedTables(context).recoverTables(isDryRun, allowsMissingNodes);
     if (!unconfirmed.isEmpty()) {
       return unconfirmed;
+    }
+    if (allowsMissingNodes
+        && !status.possibleLosses().isEmpty()
+        && !new LostClusterProbe(context).hasLostCluster()) {
+      return new PossibleLosses(context, new StorageSurvey(context))
+          .acceptLosses(status.possibleLosses(), isDryRun);
     }
     Plan plan = planRecovery(status, allowsMissingNodes);
     if (isDryRun) {
@@ -111,8 +122,12 @@ public final class CatalogRecovery {
           "the object store has no catalog of an earlier cluster; start all its storage nodes, of which storageNodeCount=%d are running",
           status.view().listLiveNodes(NodeRole.STORAGE).size());
     }
+    Set<String> unmarkedClusterIds = lostClusters.selectUnmarkedClusterIds(clusters, knownTableIds);
     List<RecoveredTable> tables =
         computeStates(survey, clusters, knownTableIds, allowsMissingNodes);
+    if (!allowsMissingNodes) {
+      checkNotDropped(tables, unmarkedClusterIds);
+    }
     checkRepairIsDone(
         status, !allowsMissingNodes && tables.stream().anyMatch(table -> table.state() == null));
     if (!allowsMissingNodes && !tables.isEmpty()) {
@@ -125,9 +140,24 @@ public final class CatalogRecovery {
     return new Plan(
         survey,
         lostClusters.listReadClusterIds(),
+        unmarkedClusterIds,
         clusters,
         tables,
         lostClusters.getLostCopyReports());
+  }
+
+  /** The catalog of an unmarked cluster does not show which of its tables were dropped since. */
+  private static void checkNotDropped(List<RecoveredTable> tables, Set<String> unmarkedClusterIds) {
+    List<String> tableNames =
+        tables.stream()
+            .filter(table -> unmarkedClusterIds.contains(table.cluster().clusterId()))
+            .map(table -> table.report().tableName())
+            .toList();
+    if (!tableNames.isEmpty()) {
+      throw FoldlakeException.invalidArgument(
+          "tables=%s may have been dropped: they are only in an old catalog whose other tables were already recovered; recover them as recovered_<table id> with --allow-missing-nodes, and then rename or drop each",
+          tableNames);
+    }
   }
 
   private List<RecoveryReport> applyPlan(Plan plan, boolean acceptsLoss) {
@@ -136,6 +166,7 @@ public final class CatalogRecovery {
       context.coordinator().importDroppedNames(cluster.catalog().droppedNames());
       importRevocations(cluster.catalog());
     }
+    importLosses(plan, acceptsLoss);
     List<RecoveryReport> reports = new ArrayList<>(plan.lostCopyReports());
     Set<String> servedNames =
         context.coordinator().listTables().stream()
@@ -144,8 +175,14 @@ public final class CatalogRecovery {
     DroppedNames.Image formerNames = context.coordinator().getCatalog(null).droppedNames();
     Set<String> failedTableIds = new HashSet<>();
     for (RecoveredTable table : plan.tables()) {
-      boolean isReplaced = acceptsLoss && servedNames.contains(table.report().tableName());
-      reports.add(importTable(table, isReplaced, formerNames));
+      String renameReason = null;
+      if (plan.unmarkedClusterIds().contains(table.cluster().clusterId())) {
+        renameReason = "it may have been dropped";
+      } else if (acceptsLoss && servedNames.contains(table.report().tableName())) {
+        renameReason = "its name is in use";
+      }
+      boolean isReplaced = renameReason != null;
+      reports.add(importTable(table, renameReason, formerNames));
       // The files of a table that is given up stay, in case an operator has a use for them.
       boolean isGivenUp =
           acceptsLoss
@@ -164,7 +201,9 @@ public final class CatalogRecovery {
     }
     context.coordinator().copyCatalog(null);
     if (!failedTableIds.isEmpty()) {
-      plan.clusters().forEach(cluster -> retainTables(cluster, failedTableIds));
+      plan.clusters().stream()
+          .filter(cluster -> !plan.unmarkedClusterIds().contains(cluster.clusterId()))
+          .forEach(cluster -> retainTables(cluster, failedTableIds));
       return reports;
     }
     Set<String> servedTableIds = listServedTableIds();
@@ -181,6 +220,21 @@ public final class CatalogRecovery {
             .filter(name -> !name.clusterId().equals(clusterId))
             .toList());
     return reports;
+  }
+
+  /** An operator accepts only the losses that this recovery reports. */
+  private void importLosses(Plan plan, boolean acceptsLoss) {
+    List<PossibleLoss> losses =
+        Stream.concat(
+                plan.clusters().stream()
+                    .flatMap(cluster -> cluster.catalog().history().possibleLosses().stream()),
+                plan.tables().stream()
+                    .flatMap(table -> table.losses().stream())
+                    .map(loss -> acceptsLoss ? loss.markAccepted() : loss))
+            .toList();
+    if (!losses.isEmpty()) {
+      context.coordinator().mergeHistory(CatalogHistory.ofLosses(losses));
+    }
   }
 
   /** A later recovery must not bring back a table that was recovered now and then dropped. */
@@ -200,7 +254,10 @@ public final class CatalogRecovery {
   private void writeMarkers(Plan plan, boolean isComplete) {
     String clusterId = context.coordinator().getClusterId();
     for (String formerId : plan.clusterIds()) {
-      new RecoveryMarker(formerId, clusterId, isComplete).writeMarker(context.store());
+      // The repetition of an interrupted recovery must find the same clusters unmarked.
+      if (isComplete || !plan.unmarkedClusterIds().contains(formerId)) {
+        new RecoveryMarker(formerId, clusterId, isComplete).writeMarker(context.store());
+      }
     }
   }
 
@@ -264,13 +321,16 @@ public final class CatalogRecovery {
     try {
       var recovery = new TableRecovery(context, copy, cluster.quorum(), acceptsLoss);
       TableState state = recovery.computeState();
-      recovery.reportTornManifests(state, survey.listTornObjects(copy.tableId(), cluster.quorum()));
+      List<PossibleLoss> losses =
+          new PossibleLosses(context, survey).listTornManifests(state, cluster.quorum());
+      losses.forEach(loss -> recovery.addNote(loss.description()));
       return new RecoveredTable(
           cluster,
           copy.tableId(),
           acceptsLoss ? TableRecovery.excludeLostObjects(context.scheduler(), state) : state,
           false,
           Math.max(cluster.newestCopy().timeMillis(), recovery.getTimestampMillis(state)),
+          losses,
           recovery.createReport(state, cluster.newestCopy(), cluster.missingNodeIds()));
     } catch (FoldlakeException e) {
       return new RecoveredTable(
@@ -279,27 +339,29 @@ public final class CatalogRecovery {
           null,
           e.getCode() == ErrorCode.DATA_UNAVAILABLE,
           cluster.newestCopy().timeMillis(),
+          List.of(),
           RecoveryReport.createFailure(
               copy.tableName(), e, cluster.newestCopy().getWallTimeMillis()));
     }
   }
 
-  /** With {@code isReplaced}, another table has its name. */
+  /** With a {@code renameReason}, the table does not get its former name. */
   private RecoveryReport importTable(
-      RecoveredTable table, boolean isReplaced, DroppedNames.Image formerNames) {
+      RecoveredTable table, @Nullable String renameReason, DroppedNames.Image formerNames) {
     RecoveryReport report = table.report();
     try {
       if (table.state() == null) {
         return report;
       }
-      TableState state = isReplaced ? CatalogCopy.assignUniqueName(table.state()) : table.state();
+      TableState state =
+          renameReason != null ? CatalogCopy.assignUniqueName(table.state()) : table.state();
       // Another table can have issued snapshot ids under its name since the loss.
       context
           .coordinator()
           .importTable(
               state.raiseMaxDroppedSnapshotId(formerNames.getMaxSnapshotId(state.tableName())));
-      return isReplaced
-          ? report.addNote("its name is in use, so it is table=" + state.tableName())
+      return renameReason != null
+          ? report.addNote(renameReason + ", so it is table=" + state.tableName())
           : report;
     } catch (FoldlakeException e) {
       return RecoveryReport.createFailure(report.tableName(), e, report.catalogTimeMillis());

@@ -2,13 +2,16 @@ package io.foldlake.recovery;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Reads the catalogs of the other clusters that have used the object store and await recovery. */
@@ -129,6 +132,24 @@ final class LostClusters {
         Comparator.comparingLong(this::countSuccessors)
             .thenComparingLong(cluster -> -cluster.newestCopy().getWallTimeMillis()));
     return clusters;
+  }
+
+  /**
+   * Returns the clusters that a release before 0.1.0 has recovered, which stored no marker: a later
+   * cluster, or {@code knownTableIds}, has one of their tables. {@code clusters} are in the order
+   * of {@link #readClusters}.
+   */
+  Set<String> selectUnmarkedClusterIds(List<LostCluster> clusters, Set<String> knownTableIds) {
+    Set<String> laterTableIds = new HashSet<>(knownTableIds);
+    Set<String> clusterIds = new HashSet<>();
+    for (LostCluster cluster : clusters) {
+      List<String> tableIds = cluster.catalog().tables().stream().map(TableState::tableId).toList();
+      if (countSuccessors(cluster) == 0 && tableIds.stream().anyMatch(laterTableIds::contains)) {
+        clusterIds.add(cluster.clusterId());
+      }
+      laterTableIds.addAll(tableIds);
+    }
+    return clusterIds;
   }
 
   private long countSuccessors(LostCluster cluster) {

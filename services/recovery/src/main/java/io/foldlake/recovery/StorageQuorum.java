@@ -64,9 +64,19 @@ record StorageQuorum(List<MemberSet> memberSets, Set<String> emptyNodeIds) {
 
   /** Returns the nodes without which {@code listing} can lack an object, or none if it cannot. */
   List<String> findMissingNodes(ObjectStore.Listing listing) {
-    return selectMembers(listing, false).stream()
-        .filter(missing -> missing.canAcknowledgePut(0))
-        .flatMap(missing -> missing.members().stream())
+    return listNodesOfMajorities(selectMembers(listing, false));
+  }
+
+  /** Returns the empty nodes if they alone can have acknowledged a put, and otherwise none. */
+  List<String> findEmptyMajority() {
+    return listNodesOfMajorities(
+        memberSets.stream().map(set -> set.selectMembers(emptyNodeIds::contains)).toList());
+  }
+
+  private static List<String> listNodesOfMajorities(List<MemberSet> sets) {
+    return sets.stream()
+        .filter(set -> set.canAcknowledgePut(0))
+        .flatMap(set -> set.members().stream())
         .map(Member::nodeId)
         .distinct()
         .sorted()

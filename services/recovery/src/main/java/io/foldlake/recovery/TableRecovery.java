@@ -131,15 +131,8 @@ final class TableRecovery {
         : createLog(context.store()).readSummary(state.headManifest()).timestampMillis();
   }
 
-  /** Reports those of {@code tornNames} that can be the only trace of a commit after the head. */
-  void reportTornManifests(TableState state, List<String> tornNames) {
-    List<String> listedNames = tornNames.isEmpty() ? List.of() : objects.list(copy.tableId());
-    selectLaterManifests(state, tornNames).stream()
-        .filter(name -> !listedNames.contains(name))
-        .forEach(name ->
-            notes.add(
-                "manifest %s is left out: its copies are incomplete, as after a power loss. If they were damaged instead, the commits after snapshot_id=%d are lost"
-                    .formatted(name, state.headSnapshotId())));
+  void addNote(String note) {
+    notes.add(note);
   }
 
   boolean hasNotes() {
@@ -466,7 +459,7 @@ final class TableRecovery {
   }
 
   /** Selects by the epoch, which never falls from one manifest of a table to the next. */
-  private static List<String> selectLaterManifests(TableState state, List<String> names) {
+  static List<String> selectLaterManifests(TableState state, List<String> names) {
     long minEpoch =
         Optional.ofNullable(state.headManifest())
             .flatMap(ObjectRef::parseName)

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.CatalogHistory;
 import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.Requester;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RestoreTable.class),
   @JsonSubTypes.Type(Command.ConfirmTable.class),
   @JsonSubTypes.Type(Command.MergeDroppedNames.class),
+  @JsonSubTypes.Type(Command.MergeHistory.class),
   @JsonSubTypes.Type(Command.RestoreDrops.class),
   @JsonSubTypes.Type(Command.RestoreTokens.class),
   @JsonSubTypes.Type(Command.FinishRestore.class),
@@ -83,6 +86,8 @@ public sealed interface Command {
 
   record MergeDroppedNames(DroppedNames.Image names) implements Command {}
 
+  record MergeHistory(CatalogHistory history) implements Command {}
+
   record RestoreDrops(List<String> tableIds) implements Command {}
 
   /** Adds tokens. With {@code isFirstPart}, it deletes all others. */
@@ -109,7 +114,12 @@ public sealed interface Command {
       @Nullable List<TokenState> tokens,
       @Nullable CheckCoverage coverage,
       long versionFloor)
-      implements Command {}
+      implements Command {
+    public static FinishRestore skipGap(Catalog.VersionGap gap) {
+      return new FinishRestore(
+          gap.afterVersion(), null, null, CheckCoverage.PARTIAL, gap.beforeVersion());
+    }
+  }
 
   /**
    * Records that the object store has shown the state to be old, until the next {@link

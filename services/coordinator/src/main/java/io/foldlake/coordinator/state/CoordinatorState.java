@@ -7,6 +7,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.CatalogCheck;
+import io.foldlake.coordinator.CatalogHistory;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
-      new RecordEnvelope<>("FLCS", 4, Image.class);
+      new RecordEnvelope<>("FLCS", 5, Image.class);
 
   /** Exceeds the number of entries that can follow the last stored catalog. */
   private static final long RESTORE_VERSION_GAP = 1_000_000_000;
@@ -55,7 +56,8 @@ public final class CoordinatorState {
       RequestHistory.Image requests,
       long outdatedVersion,
       @Nullable List<Catalog.VersionGap> versionGaps,
-      DroppedNames.@Nullable Image droppedNames) {}
+      DroppedNames.@Nullable Image droppedNames,
+      @Nullable CatalogHistory history) {}
 
   private final SortedMap<String, NodeRecord> nodes = new TreeMap<>();
   private final SortedMap<String, TableRecord> tablesById = new TreeMap<>();
@@ -65,6 +67,7 @@ public final class CoordinatorState {
   private final SortedMap<String, TokenState> tokens = new TreeMap<>();
   private final RequestHistory requests = new RequestHistory();
   private final List<Catalog.VersionGap> versionGaps = new ArrayList<>();
+  private CatalogHistory history = CatalogHistory.EMPTY;
   private long outdatedVersion;
   private @Nullable PlacementMap placement;
   private @Nullable String objectStore;
@@ -111,6 +114,10 @@ public final class CoordinatorState {
         case Command.ConfirmTable command -> confirmTable(command.table());
         case Command.MergeDroppedNames command -> {
           droppedNames.mergeImage(command.names());
+          yield Outcome.APPLIED;
+        }
+        case Command.MergeHistory command -> {
+          history = history.mergeHistory(command.history());
           yield Outcome.APPLIED;
         }
         case Command.RestoreDrops command -> restoreDrops(command.tableIds());
@@ -411,6 +418,10 @@ public final class CoordinatorState {
     return timeMillis;
   }
 
+  public synchronized CatalogHistory getHistory() {
+    return history;
+  }
+
   public synchronized long getViewVersion() {
     return viewVersion;
   }
@@ -446,7 +457,8 @@ public final class CoordinatorState {
           DroppedNames.Image.EMPTY,
           List.of(),
           summarizePins(List.of(table)),
-          List.of());
+          List.of(),
+          history);
     }
     return new Catalog(
         tablesById.values().stream()
@@ -457,7 +469,8 @@ public final class CoordinatorState {
         droppedNames.createImage(),
         List.copyOf(tokens.values()),
         summarizePins(tablesById.values()),
-        List.copyOf(versionGaps));
+        List.copyOf(versionGaps),
+        history);
   }
 
   private NavigableMap<String, PinSummary> summarizePins(Collection<TableRecord> tables) {
@@ -538,7 +551,8 @@ public final class CoordinatorState {
         requests.createImage(),
         outdatedVersion,
         List.copyOf(versionGaps),
-        droppedNames.createImage());
+        droppedNames.createImage(),
+        history);
   }
 
   /** Throws DATA_UNAVAILABLE if {@code bytes} are corrupt. */
@@ -571,6 +585,7 @@ public final class CoordinatorState {
     clockSteps = Objects.requireNonNullElse(image.clockSteps(), ClockSteps.NONE);
     requests.restoreImage(image.requests());
     outdatedVersion = image.outdatedVersion();
+    history = Objects.requireNonNullElse(image.history(), CatalogHistory.EMPTY);
     versionGaps.clear();
     versionGaps.addAll(Objects.requireNonNullElse(image.versionGaps(), List.of()));
     droppedNames.restoreImage(

@@ -61,6 +61,7 @@ public final class Limits {
           Command.RestoreTable _,
           Command.ConfirmTable _,
           Command.MergeDroppedNames _,
+          Command.MergeHistory _,
           Command.RestoreDrops _,
           Command.RestoreTokens _,
           Command.MarkOutdated _,

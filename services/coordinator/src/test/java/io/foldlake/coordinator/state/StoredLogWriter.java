@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.coordinator.CatalogHistory;
 import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.Requester;
@@ -149,6 +150,11 @@ class StoredLogWriter {
     applyCommand(
         new Command.RestoreTable(
             table.markUnconfirmed("damaged manifest"), new PinSummary(3, 990, 60_000)));
+    applyCommand(
+        new Command.MergeHistory(
+            new CatalogHistory(
+                List.of(11L),
+                List.of(new CatalogHistory.PossibleLoss("m5", TABLE_ID, "torn manifest", true)))));
     applyCommand(new Command.RestoreDrops(List.of("00000000000000a3")));
     applyCommand(new Command.RestoreTokens(List.of(createToken("02")), true));
     for (Command.CheckCoverage coverage : Command.CheckCoverage.values()) {

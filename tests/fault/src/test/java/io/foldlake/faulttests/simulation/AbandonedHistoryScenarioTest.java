@@ -183,8 +183,9 @@ class AbandonedHistoryScenarioTest {
         });
   }
 
-  @Test
-  void stopsAtALaterCopyAfterARestartWithAWrongClock() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtALaterCopyAfterARestartWithAWrongClock(boolean restartsAsNodesReturn) {
     runScenario(
         Map.of(),
         scenario -> {
@@ -205,6 +206,10 @@ class AbandonedHistoryScenarioTest {
           oldDisks.forEach(SimulatedNode::replaceDisk);
           scenario.sleepSeconds(40);
           commitKey(scenario, 2);
+          if (restartsAsNodesReturn) {
+            scenario.sleepSeconds(18);
+            scenario.cluster.cutPower();
+          }
           scenario.sleepSeconds(40);
 
           RecoverySequenceScenarioTest.assertRefusal(

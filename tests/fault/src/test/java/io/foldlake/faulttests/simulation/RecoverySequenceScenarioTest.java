@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -116,7 +117,6 @@ class RecoverySequenceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/recovery-restores-dropped-table.md")
   void staleCatalogOfAClusterThatWasRecoveredWithoutAMarkerChangesNothing() {
     runScenario(
         Map.of(),
@@ -137,6 +137,14 @@ class RecoverySequenceScenarioTest {
           holder.replaceDisk(oldDisk);
           scenario.sleepSeconds(10);
 
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContaining("tables=[dropped] may have been dropped");
+          assertThat(listTableNames(scenario)).containsExactly(SimulatedTable.NAME);
+          assertThat(recoverTables(scenario, true))
+              .extracting(RecoveryReport::tableName)
+              .containsExactly("dropped");
+          assertThat(listTableNames(scenario))
+              .isSubsetOf(SimulatedTable.NAME, "recovered_" + droppedId);
           assertThat(callService(scenario, TableService::hasLostCluster)).isFalse();
         });
   }
@@ -379,14 +387,12 @@ class RecoverySequenceScenarioTest {
           assertThat(recoverTables(scenario, false))
               .flatExtracting(RecoveryReport::notes)
               .anyMatch(note -> note.contains(name));
+          assertLossStaysUntilAccepted(scenario, name);
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K1: zeroed copies equal those that a power loss tears",
-      withExceptions = AssertionError.class)
-  void revertedCoordinatorsRefuseAManifestWhoseCopiesLookTorn() {
+  void revertedCoordinatorsReportAManifestWhoseCopiesLookTorn() {
     runScenario(
         Map.of(),
         scenario -> {
@@ -397,14 +403,73 @@ class RecoverySequenceScenarioTest {
           scenario.cluster.revertCoordinators(oldState);
           scenario.sleepSeconds(10);
 
-          assertRefusal(scenario, name);
-          recoverTables(scenario, true);
+          assertLossStaysUntilAccepted(scenario, name);
         });
   }
 
   @Test
+  void revertedCoordinatorsReportTwoEmptiedNodes() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          nodes.stream().skip(2).forEach(node -> node.crashNode(true, Duration.ofSeconds(8)));
+          scenario.sleepSeconds(4);
+          scenario.cluster.callGateway(nodes.getFirst(), service -> commitKey(service, 2));
+          scenario.cluster.revertCoordinators(oldState);
+          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          scenario.sleepSeconds(20);
+
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L);
+          assertLossStaysUntilAccepted(scenario, "[n0, n1");
+        });
+  }
+
+  @Test
+  void reportsNoLossAfterAPowerLossWithOneEmptiedNode() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          scenario.sleepSeconds(12);
+          scenario.cluster.getNodes().getLast().crashNode(true, Duration.ofSeconds(5));
+          scenario.cluster.cutPower();
+          RecoveryScenarioTest.emptyDisks(scenario, 1);
+          scenario.sleepSeconds(20);
+
+          assertThat(listPossibleLosses(scenario)).isEmpty();
+        });
+  }
+
+  private static List<String> listPossibleLosses(Scenario scenario) {
+    return readCoordinator(scenario, Coordinator::getClusterStatus).possibleLosses().stream()
+        .map(PossibleLoss::description)
+        .toList();
+  }
+
+  private static void assertLossStaysUntilAccepted(Scenario scenario, String expectedEvidence) {
+    commitKey(scenario, 3);
+    scenario.cluster.cutPower();
+    scenario.sleepSeconds(10);
+    assertThat(listPossibleLosses(scenario)).singleElement().asString().contains(expectedEvidence);
+    recoverTables(scenario, false);
+    callService(scenario, service -> service.recoverTables(true, true));
+    assertThat(listPossibleLosses(scenario)).hasSize(1);
+
+    assertThat(recoverTables(scenario, true))
+        .flatExtracting(RecoveryReport::notes)
+        .anyMatch(note -> note.contains(expectedEvidence));
+    scenario.cluster.cutPower();
+    scenario.sleepSeconds(10);
+    assertThat(listPossibleLosses(scenario)).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "K2: no disk has a trace of the commit",
+      value = "beyond the fault model: no disk has a trace of the commit",
       withExceptions = AssertionError.class)
   void recoveryReportsACommitThatOnlyTwoRevertedDisksHeld() {
     runScenario(
