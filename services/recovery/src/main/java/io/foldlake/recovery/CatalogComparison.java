@@ -443,8 +443,9 @@ final class CatalogComparison {
         coverage == CheckCoverage.COMPLETE && !isRecovered && map.version() > 0
             ? CheckCoverage.PARTIAL
             : coverage;
+    var historyCommand = new Command.MergeHistory(extendHistory(catalog));
     if (!hasChanges && recordedCoverage == CheckCoverage.COMPLETE && check.outdatedVersion() == 0) {
-      return List.of();
+      return List.of(historyCommand);
     }
     List<Command> commands = hasChanges ? createRestoreCommands(catalog) : new ArrayList<>();
     if (coverage != CheckCoverage.COMPLETE && map.version() > 0) {
@@ -456,7 +457,7 @@ final class CatalogComparison {
                   map.replicaCount(),
                   map.generations())));
     }
-    commands.add(new Command.MergeHistory(extendHistory(catalog)));
+    commands.add(historyCommand);
     commands.add(
         new Command.FinishRestore(
             catalog.version(),

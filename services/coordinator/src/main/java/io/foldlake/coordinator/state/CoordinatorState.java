@@ -118,6 +118,9 @@ public final class CoordinatorState {
         }
         case Command.MergeHistory command -> {
           history = history.mergeHistory(command.history());
+          if (!command.history().checkIds().isEmpty()) {
+            tablesById.values().forEach(TableRecord::skipUncopiedTerms);
+          }
           yield Outcome.APPLIED;
         }
         case Command.RestoreDrops command -> restoreDrops(command.tableIds());

@@ -29,6 +29,9 @@ final class TableRecord {
   /** Lets one maintenance pass follow many updates of a consumer that catches up. */
   private static final long RELEASE_DELAY_MILLIS = 10_000;
 
+  /** Exceeds the number of terms that a table begins between two catalog copies. */
+  private static final long UNCOPIED_TERM_GAP = 1000;
+
   record Pin(
       long snapshotId,
       long renewedAtMillis,
@@ -51,14 +54,14 @@ final class TableRecord {
       long modifiedVersion,
       long assignedVersion,
       long maintenanceMillis,
-      DeletionVersions.@Nullable Image deletions) {
+      DeletionVersions.@Nullable Image deletions, boolean skipsTerms) {
     Image(
         TableState state,
         SortedMap<String, Pin> pins,
         long modifiedVersion,
         long assignedVersion,
         long maintenanceMillis) {
-      this(state, pins, modifiedVersion, assignedVersion, maintenanceMillis, null);
+      this(state, pins, modifiedVersion, assignedVersion, maintenanceMillis, null, false);
     }
   }
 
@@ -83,6 +86,7 @@ final class TableRecord {
   private long modifiedVersion;
   private long assignedVersion;
   private long maintenanceMillis;
+  private boolean skipsTerms;
 
   TableRecord(Image image) {
     initialState = image.state();
@@ -111,6 +115,7 @@ final class TableRecord {
     modifiedVersion = image.modifiedVersion();
     assignedVersion = image.assignedVersion();
     maintenanceMillis = image.maintenanceMillis();
+ skipsTerms = image.skipsTerms();
   }
 
   static TableRecord createTable(
@@ -189,6 +194,11 @@ final class TableRecord {
         .reduce(PinSummary::mergeSummary);
   }
 
+  /** A running committer can hold a term that this state lacks, and that no catalog copy has yet. */
+  void skipUncopiedTerms() {
+    skipsTerms = true;
+  }
+
   /** Makes every cached copy of the table outdated. */
   void markChanged(long version) {
     modifiedVersion = version;
@@ -259,7 +269,7 @@ final class TableRecord {
         modifiedVersion,
         assignedVersion,
         maintenanceMillis,
-        deletions.createImage());
+        deletions.createImage(), skipsTerms);
   }
 
   Outcome applyCommand(Command.TableCommand command, long timeMillis, long version) {
@@ -330,7 +340,8 @@ final class TableRecord {
     if (command.expectedTerm() != term) {
       return false;
     }
-    term++;
+    term += skipsTerms ? UNCOPIED_TERM_GAP : 1;
+    skipsTerms = false;
     committerNodeId = command.committerNodeId();
     maintenanceMillis = TableAssignment.NEVER_MILLIS;
     assignedVersion = version;
