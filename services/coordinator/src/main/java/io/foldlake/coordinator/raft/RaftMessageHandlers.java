@@ -108,6 +108,8 @@ final class RaftMessageHandlers {
     MessageLite reply;
     health.setRequestRunning(true);
     try {
+      // Ratis opens its files by path, so it would write into a disk that was mounted since.
+      directory.checkClusterId();
       reply = handler.handleRequest(server, request.content());
       directory.syncRaftFiles();
       server.recordRequestResult(true);

@@ -217,7 +217,10 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
               REQUEST_TIMEOUT);
       while (true) {
         try {
-          return reply.get(LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).content();
+          byte[] content = reply.get(LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).content();
+          // A reply can make Ratis store a new term.
+          directory.checkClusterId();
+          return content;
         } catch (TimeoutException e) {
           handleDelay.run();
         }

@@ -1,5 +1,7 @@
 package io.foldlake.coordinator.raft;
 
+import java.util.Random;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.foldlake.coordinator.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,6 +140,34 @@ class DamagedDiskTest {
       group.assertNoCommitLost();
       for (String address : group.addresses) {
         assertThat(group.findFiles(address, "damaged-.*")).hasSize(1);
+      }
+    }
+  }
+
+  /** The log is not padded, so the last block of an append also holds acknowledged entries. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "3, false"})
+  void losesNoCommitSilentlyWithAGarbledLastBlock(int memberCount, boolean isZeroed) throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(30);
+      group.addresses.forEach(group::assertMemberHoldsAllCommits);
+      group.stopAllMembers();
+      for (String address : group.addresses.subList(0, memberCount)) {
+        Path segment = group.findFiles(address, OPEN_SEGMENT).getFirst();
+        byte[] bytes = Files.readAllBytes(segment);
+        byte[] block = new byte[4096];
+        if (!isZeroed) {
+          new Random(1).nextBytes(block);
+        }
+        Files.write(segment, Arrays.copyOf(bytes, (bytes.length - 1) / block.length * block.length));
+        Files.write(segment, block, StandardOpenOption.APPEND);
+      }
+      group.addresses.forEach(group::startMember);
+      if (memberCount == 1) {
+        group.assertNoCommitLost();
+        group.assertMemberHoldsAllCommits(group.addresses.getFirst());
+      } else {
+        group.assertNoLeader();
       }
     }
   }

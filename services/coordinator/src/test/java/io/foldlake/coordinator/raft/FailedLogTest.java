@@ -129,6 +129,23 @@ class FailedLogTest {
   }
 
   @Test
+  void storesNoVoteInTheDirectoryOfAnotherCluster() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 5)) {
+      group.commitSnapshots(1);
+      List<String> members = group.listMembersLeaderFirst();
+      String follower = members.getLast();
+      Files.write(group.getDirectory(follower).resolve("member"), MemberFile.ENVELOPE.encodeRecord(createMemberFile("mounted")));
+      Path voteFile = group.findFiles(follower, "raft-meta").getFirst();
+      byte[] expectedBytes = Files.readAllBytes(voteFile);
+
+      group.stopMember(members.getFirst());
+      group.commitSnapshots(20);
+
+      assertThat(voteFile).hasBinaryContent(expectedBytes);
+    }
+  }
+
+  @Test
   void keepsTheMemberFileOfAnotherCluster() throws IOException {
     try (var directory = new MemberDirectory(root, _ -> {})) {
       directory.updateFile(_ -> createMemberFile("claimed"));
