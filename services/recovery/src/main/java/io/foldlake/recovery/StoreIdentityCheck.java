@@ -1,5 +1,6 @@
 package io.foldlake.recovery;
 
+import org.jspecify.annotations.Nullable;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -29,7 +30,7 @@ public final class StoreIdentityCheck {
   record ProbeRequest(String objectName) {}
 
   /** {@code isConfirmed} is whether the check of the node {@code nodeId} has succeeded. */
-  record ProbeReply(String nodeId, boolean isListed, boolean isConfirmed) {}
+  record ProbeReply(String clusterId, String nodeId, boolean isListed, boolean isConfirmed) {}
 
   private static final RpcMethod<ProbeRequest, ProbeReply> FIND_PROBE =
       new RpcMethod<>("store.findProbe", ProbeRequest.class, ProbeReply.class);
@@ -107,7 +108,7 @@ public final class StoreIdentityCheck {
   }
 
   private ProbeReply findProbe(ProbeRequest request) {
-    return new ProbeReply(
+    return new ProbeReply(coordinator.getClusterId(),
         membership.getLocalNode().nodeId(),
         store.list(PROBE_NAMESPACE).contains(request.objectName()),
         isConfirmed());
@@ -142,8 +143,10 @@ public final class StoreIdentityCheck {
     // Earlier releases stored no marker.
     boolean hasCluster =
         store.list(MARKER_NAMESPACE).contains(markerName) || hasCatalogCopy(clusterId);
-    List<NodeInfo> peers = listPeers(view);
-    List<ProbeReply> replies = peers.isEmpty() ? List.of() : probePeers(peers);
+    List<NodeInfo> registeredPeers = listPeers(view);
+    List<NodeInfo> peers = registeredPeers.stream().filter(node -> view.isAlive(node.nodeId())).toList();
+    String probeName = registeredPeers.isEmpty() ? null : tryStoreProbe();
+    List<ProbeReply> replies = probeName == null ? List.of() : probePeers(peers, clusterId, probeName);
     if (!replies.isEmpty() && replies.getLast().isConfirmed()) {
       if (!replies.getLast().isListed()) {
         throw createMismatchError(describeMismatch(replies.getLast()));
@@ -167,6 +170,11 @@ public final class StoreIdentityCheck {
         throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, pendingReason);
       }
       putMarker(markerName);
+    } else if (probeName != null && replies.isEmpty()) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "a copy of the store has the cluster's marker too, and none of nodes=%s has listed this node's probe object; start one of them, or remove them with cluster remove"
+              .formatted(registeredPeers.stream().map(NodeInfo::nodeId).toList()));
     }
   }
 
@@ -178,37 +186,44 @@ public final class StoreIdentityCheck {
   private List<NodeInfo> listPeers(ClusterView view) {
     return view.nodes().values().stream()
         .filter(node ->
-            view.isAlive(node.nodeId())
-                && !node.nodeId().equals(membership.getLocalNode().nodeId())
+!node.nodeId().equals(membership.getLocalNode().nodeId())
                 && (node.roles().contains(NodeRole.WORKER)
                     || node.roles().contains(NodeRole.GATEWAY)))
         .toList();
   }
 
-  /**
-   * Returns the replies up to the first of a confirmed node. A failure only omits replies, so that
-   * a node also starts with a full bucket or an unreachable peer.
-   */
-  private List<ProbeReply> probePeers(List<NodeInfo> peers) {
-    var request =
-        new ProbeRequest(
-            PROBE_NAMESPACE + "/0/" + HexFormat.of().toHexDigits(scheduler.generateRandomLong()));
-    List<ProbeReply> replies = new ArrayList<>();
+  /** Returns the object's name, or null if the put fails: a node also starts with a full bucket. */
+  private @Nullable String tryStoreProbe() {
+    String probeName = PROBE_NAMESPACE + "/0/" + HexFormat.of().toHexDigits(scheduler.generateRandomLong());
     try {
-      putMarker(request.objectName());
-      for (NodeInfo peer : peers) {
-        try {
-          replies.add(
-              Futures.join(transport.call(peer.address(), FIND_PROBE, request, PROBE_TIMEOUT)));
-          if (replies.getLast().isConfirmed()) {
-            break;
-          }
-        } catch (FoldlakeException | RpcException e) {
-          pendingReason =
-              "node=%s cannot list the probe object: %s".formatted(peer.nodeId(), e.getMessage());
+      putMarker(probeName);
+      return probeName;
+    } catch (FoldlakeException e) {
+      pendingReason = e.getDetail();
+      return null;
+    }
+  }
+
+  /** Returns the replies of this cluster's nodes, up to the first confirmed one, and deletes the probe. */
+  private List<ProbeReply> probePeers(List<NodeInfo> peers, String clusterId, String probeName) {
+    List<ProbeReply> replies = new ArrayList<>();
+    for (NodeInfo peer : peers) {
+      try {
+        ProbeReply reply = Futures.join(transport.call(peer.address(), FIND_PROBE, new ProbeRequest(probeName), PROBE_TIMEOUT));
+        if (!reply.clusterId().equals(clusterId) || !reply.nodeId().equals(peer.nodeId())) {
+          pendingReason = "the address of node=%s belongs to node=%s of cluster_id=%s".formatted(peer.nodeId(), reply.nodeId(), reply.clusterId());
+          continue;
         }
+        replies.add(reply);
+        if (reply.isConfirmed()) {
+          break;
+        }
+      } catch (FoldlakeException | RpcException e) {
+        pendingReason = "node=%s cannot list the probe object: %s".formatted(peer.nodeId(), e.getMessage());
       }
-      store.delete(List.of(request.objectName()));
+    }
+    try {
+      store.delete(List.of(probeName));
     } catch (FoldlakeException e) {
       pendingReason = e.getDetail();
     }

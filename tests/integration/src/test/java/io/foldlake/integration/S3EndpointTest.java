@@ -1,5 +1,8 @@
 package io.foldlake.integration;
 
+import io.foldlake.rpc.NettyTransport;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.SystemScheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,6 +76,36 @@ class S3EndpointTest {
       cluster.waitUntilReady();
       assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS))
           .isEqualTo(expectedRows);
+    }
+  }
+
+  record ProbeRequest(String objectName) {}
+
+  record ProbeReply(String clusterId, String nodeId, boolean isListed, boolean isConfirmed) {}
+
+  /** Without a peer, the node cannot tell its store from a copy. */
+  @Test
+  void waitsForAPeerOfItsClusterUntilThatIsRemoved() throws Exception {
+    try (var cluster = startCluster(2);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
+        var scheduler = new SystemScheduler()) {
+      Map<Long, Long> expectedRows = createTableWithRows(client);
+      cluster.stopNode(1);
+      cluster.stopNode(0);
+      try (var otherCluster = new NettyTransport("127.0.0.1", cluster.getConfig(1).basePort() + 1, scheduler)) {
+        otherCluster.register(
+            new RpcMethod<>("store.findProbe", ProbeRequest.class, ProbeReply.class),
+            _ -> new ProbeReply("other", "n1", true, true));
+        try (var node = new Node(cluster.getConfig(0))) {
+          assertThat(node.awaitRegistration(Duration.ofSeconds(60))).isTrue();
+          assertThat(node.awaitStoreConfirmation(Duration.ofSeconds(5))).isFalse();
+
+          client.removeNode("n1");
+
+          assertThat(node.awaitStoreConfirmation(Duration.ofSeconds(60))).isTrue();
+          assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS)).isEqualTo(expectedRows);
+        }
+      }
     }
   }
 
