@@ -1,6 +1,5 @@
 package io.foldlake.recovery;
 
-import org.jspecify.annotations.Nullable;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a node's external store until it is known to be the cluster's. Equal URLs do not prove
@@ -108,7 +108,8 @@ public final class StoreIdentityCheck {
   }
 
   private ProbeReply findProbe(ProbeRequest request) {
-    return new ProbeReply(coordinator.getClusterId(),
+    return new ProbeReply(
+        coordinator.getClusterId(),
         membership.getLocalNode().nodeId(),
         store.list(PROBE_NAMESPACE).contains(request.objectName()),
         isConfirmed());
@@ -144,9 +145,11 @@ public final class StoreIdentityCheck {
     boolean hasCluster =
         store.list(MARKER_NAMESPACE).contains(markerName) || hasCatalogCopy(clusterId);
     List<NodeInfo> registeredPeers = listPeers(view);
-    List<NodeInfo> peers = registeredPeers.stream().filter(node -> view.isAlive(node.nodeId())).toList();
+    List<NodeInfo> peers =
+        registeredPeers.stream().filter(node -> view.isAlive(node.nodeId())).toList();
     String probeName = registeredPeers.isEmpty() ? null : tryStoreProbe();
-    List<ProbeReply> replies = probeName == null ? List.of() : probePeers(peers, clusterId, probeName);
+    List<ProbeReply> replies =
+        probeName == null ? List.of() : probePeers(peers, clusterId, probeName);
     if (!replies.isEmpty() && replies.getLast().isConfirmed()) {
       if (!replies.getLast().isListed()) {
         throw createMismatchError(describeMismatch(replies.getLast()));
@@ -186,7 +189,7 @@ public final class StoreIdentityCheck {
   private List<NodeInfo> listPeers(ClusterView view) {
     return view.nodes().values().stream()
         .filter(node ->
-!node.nodeId().equals(membership.getLocalNode().nodeId())
+            !node.nodeId().equals(membership.getLocalNode().nodeId())
                 && (node.roles().contains(NodeRole.WORKER)
                     || node.roles().contains(NodeRole.GATEWAY)))
         .toList();
@@ -194,7 +197,8 @@ public final class StoreIdentityCheck {
 
   /** Returns the object's name, or null if the put fails: a node also starts with a full bucket. */
   private @Nullable String tryStoreProbe() {
-    String probeName = PROBE_NAMESPACE + "/0/" + HexFormat.of().toHexDigits(scheduler.generateRandomLong());
+    String probeName =
+        PROBE_NAMESPACE + "/0/" + HexFormat.of().toHexDigits(scheduler.generateRandomLong());
     try {
       putMarker(probeName);
       return probeName;
@@ -204,14 +208,22 @@ public final class StoreIdentityCheck {
     }
   }
 
-  /** Returns the replies of this cluster's nodes, up to the first confirmed one, and deletes the probe. */
+  /**
+   * Returns the replies of this cluster's nodes, up to the first confirmed one, and deletes the
+   * probe.
+   */
   private List<ProbeReply> probePeers(List<NodeInfo> peers, String clusterId, String probeName) {
     List<ProbeReply> replies = new ArrayList<>();
     for (NodeInfo peer : peers) {
       try {
-        ProbeReply reply = Futures.join(transport.call(peer.address(), FIND_PROBE, new ProbeRequest(probeName), PROBE_TIMEOUT));
+        ProbeReply reply =
+            Futures.join(
+                transport.call(
+                    peer.address(), FIND_PROBE, new ProbeRequest(probeName), PROBE_TIMEOUT));
         if (!reply.clusterId().equals(clusterId) || !reply.nodeId().equals(peer.nodeId())) {
-          pendingReason = "the address of node=%s belongs to node=%s of cluster_id=%s".formatted(peer.nodeId(), reply.nodeId(), reply.clusterId());
+          pendingReason =
+              "the address of node=%s belongs to node=%s of cluster_id=%s"
+                  .formatted(peer.nodeId(), reply.nodeId(), reply.clusterId());
           continue;
         }
         replies.add(reply);
@@ -219,7 +231,8 @@ public final class StoreIdentityCheck {
           break;
         }
       } catch (FoldlakeException | RpcException e) {
-        pendingReason = "node=%s cannot list the probe object: %s".formatted(peer.nodeId(), e.getMessage());
+        pendingReason =
+            "node=%s cannot list the probe object: %s".formatted(peer.nodeId(), e.getMessage());
       }
     }
     try {

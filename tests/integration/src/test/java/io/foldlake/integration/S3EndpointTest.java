@@ -1,8 +1,5 @@
 package io.foldlake.integration;
 
-import io.foldlake.rpc.NettyTransport;
-import io.foldlake.rpc.RpcMethod;
-import io.foldlake.runtime.SystemScheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +12,9 @@ import io.foldlake.client.Table;
 import io.foldlake.node.LocalCluster;
 import io.foldlake.node.Node;
 import io.foldlake.node.NodeConfig;
+import io.foldlake.rpc.NettyTransport;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -92,7 +92,8 @@ class S3EndpointTest {
       Map<Long, Long> expectedRows = createTableWithRows(client);
       cluster.stopNode(1);
       cluster.stopNode(0);
-      try (var otherCluster = new NettyTransport("127.0.0.1", cluster.getConfig(1).basePort() + 1, scheduler)) {
+      try (var otherCluster =
+          new NettyTransport("127.0.0.1", cluster.getConfig(1).basePort() + 1, scheduler)) {
         otherCluster.register(
             new RpcMethod<>("store.findProbe", ProbeRequest.class, ProbeReply.class),
             _ -> new ProbeReply("other", "n1", true, true));
@@ -103,7 +104,8 @@ class S3EndpointTest {
           client.removeNode("n1");
 
           assertThat(node.awaitStoreConfirmation(Duration.ofSeconds(60))).isTrue();
-          assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS)).isEqualTo(expectedRows);
+          assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS))
+              .isEqualTo(expectedRows);
         }
       }
     }

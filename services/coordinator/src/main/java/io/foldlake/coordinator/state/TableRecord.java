@@ -54,7 +54,8 @@ final class TableRecord {
       long modifiedVersion,
       long assignedVersion,
       long maintenanceMillis,
-      DeletionVersions.@Nullable Image deletions, boolean skipsTerms) {
+      DeletionVersions.@Nullable Image deletions,
+      boolean skipsTerms) {
     Image(
         TableState state,
         SortedMap<String, Pin> pins,
@@ -115,7 +116,7 @@ final class TableRecord {
     modifiedVersion = image.modifiedVersion();
     assignedVersion = image.assignedVersion();
     maintenanceMillis = image.maintenanceMillis();
- skipsTerms = image.skipsTerms();
+    skipsTerms = image.skipsTerms();
   }
 
   static TableRecord createTable(
@@ -194,7 +195,9 @@ final class TableRecord {
         .reduce(PinSummary::mergeSummary);
   }
 
-  /** A running committer can hold a term that this state lacks, and that no catalog copy has yet. */
+  /**
+   * A running committer can hold a term that this state lacks, and that no catalog copy has yet.
+   */
   void skipUncopiedTerms() {
     skipsTerms = true;
   }
@@ -269,7 +272,8 @@ final class TableRecord {
         modifiedVersion,
         assignedVersion,
         maintenanceMillis,
-        deletions.createImage(), skipsTerms);
+        deletions.createImage(),
+        skipsTerms);
   }
 
   Outcome applyCommand(Command.TableCommand command, long timeMillis, long version) {

@@ -1,7 +1,5 @@
 package io.foldlake.coordinator.raft;
 
-import java.util.Random;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.foldlake.coordinator.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,11 +11,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -147,7 +147,8 @@ class DamagedDiskTest {
   /** The log is not padded, so the last block of an append also holds acknowledged entries. */
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "3, false"})
-  void losesNoCommitSilentlyWithAGarbledLastBlock(int memberCount, boolean isZeroed) throws IOException {
+  void losesNoCommitSilentlyWithAGarbledLastBlock(int memberCount, boolean isZeroed)
+      throws IOException {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       group.commitSnapshots(30);
       group.addresses.forEach(group::assertMemberHoldsAllCommits);
@@ -159,7 +160,8 @@ class DamagedDiskTest {
         if (!isZeroed) {
           new Random(1).nextBytes(block);
         }
-        Files.write(segment, Arrays.copyOf(bytes, (bytes.length - 1) / block.length * block.length));
+        Files.write(
+            segment, Arrays.copyOf(bytes, (bytes.length - 1) / block.length * block.length));
         Files.write(segment, block, StandardOpenOption.APPEND);
       }
       group.addresses.forEach(group::startMember);

@@ -134,7 +134,9 @@ class FailedLogTest {
       group.commitSnapshots(1);
       List<String> members = group.listMembersLeaderFirst();
       String follower = members.getLast();
-      Files.write(group.getDirectory(follower).resolve("member"), MemberFile.ENVELOPE.encodeRecord(createMemberFile("mounted")));
+      Files.write(
+          group.getDirectory(follower).resolve("member"),
+          MemberFile.ENVELOPE.encodeRecord(createMemberFile("mounted")));
       Path voteFile = group.findFiles(follower, "raft-meta").getFirst();
       byte[] expectedBytes = Files.readAllBytes(voteFile);
 

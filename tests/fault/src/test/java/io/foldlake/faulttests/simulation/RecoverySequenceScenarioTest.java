@@ -417,14 +417,22 @@ class RecoverySequenceScenarioTest {
           byte[] oldState = copyCoordinatorState(scenario);
           TableState table = scenario.readState();
           long lostTerm =
-              readCoordinator(scenario, coordinator -> coordinator.raiseTerm(table.tableId(), table.term(), "paused")).orElseThrow().term();
+              readCoordinator(
+                      scenario,
+                      coordinator -> coordinator.raiseTerm(table.tableId(), table.term(), "paused"))
+                  .orElseThrow()
+                  .term();
           scenario.cluster.revertCoordinators(oldState);
           scenario.sleepSeconds(10);
           long snapshotId = scenario.commitRows(put(1, "second"));
 
           long epoch = scenario.readState().collectionEpoch();
           TableState state =
-              readCoordinator(scenario, coordinator -> coordinator.updateHead(table.tableId(), lostTerm, snapshotId + 1, "stale", epoch, null));
+              readCoordinator(
+                  scenario,
+                  coordinator ->
+                      coordinator.updateHead(
+                          table.tableId(), lostTerm, snapshotId + 1, "stale", epoch, null));
           assertThat(state.headSnapshotId()).isEqualTo(snapshotId);
         });
   }
