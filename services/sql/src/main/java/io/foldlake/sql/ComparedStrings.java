@@ -1,15 +1,10 @@
 package io.foldlake.sql;
 
-import static java.math.RoundingMode.CEILING;
-import static java.math.RoundingMode.FLOOR;
-import static java.math.RoundingMode.UNNECESSARY;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,13 +13,12 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps the digits of a string literal or string parameter in a comparison. DuckDB converts it to
  * the type of the other operand, which rounds {@code '1.5'} to an integer and {@code '2027-01-01
- * 12:00'} to a date, so such a string gets a cast to a type that holds it. {@link StringEqualities}
- * handles the other strings.
+ * 12:00'} to a date, so such a string gets a cast to a type that holds it. {@link ImplicitCasts}
+ * refuses the other strings.
  */
 final class ComparedStrings {
   private static final Pattern DESCRIBE_PREFIX = Pattern.compile("(?i)\\s*+DESC(RIBE)?\\b");
@@ -72,12 +66,6 @@ final class ComparedStrings {
 
   private final Map<Operand, String> namesByOperand = new HashMap<>();
   private final Map<TokenSpan, Operand> operandsBySpan = new HashMap<>();
-
-  /** The direct operands of the comparison operators and of nullif. */
-  private final Set<TokenSpan> directSpans = new HashSet<>();
-
-  /** The first argument of each nullif, which is also its result. */
-  private final Set<TokenSpan> nullifSpans = new HashSet<>();
 
   /** Replaces each parameter of the statement with its value, in the probes for types. */
   private final Map<TokenSpan, UnaryOperator<String>> probeReplacements = new HashMap<>();
@@ -163,15 +151,6 @@ final class ComparedStrings {
     if (!isParameter && !node.at("/literal/kind").asText().equals("STRING")) {
       int childIndex =
           node.has("type") ? findComparisonIndex(node, comparisonIndex) : comparisonIndex;
-      if (getExpressionName(node).equals("nullif") && node.path("arguments").size() == 2) {
-        nullifSpans.add(TokenSpan.locateNode(SyntaxTrees.listArguments(node).getFirst()));
-      }
-      if (getExpressionName(node).startsWith("COMPARE_")
-          || getExpressionName(node).equals("nullif")) {
-        Stream.of(node, node.path("children"), SyntaxTrees.listArguments(node))
-            .forEach(children ->
-                children.forEach(child -> directSpans.add(TokenSpan.locateNode(child))));
-      }
       int enclosingSelectIndex = selectIndex;
       if (SyntaxTrees.hasType(node, "SELECT_NODE")) {
         selectIndex = ++selectCount;
@@ -203,15 +182,15 @@ final class ComparedStrings {
   }
 
   private static RoundingMode findRounding(JsonNode comparison, JsonNode operand) {
-    boolean isRight = operand.equals(comparison.get("right"));
-    return switch (comparison.path("comparison_type").asText(comparison.path("type").asText())) {
-      case "COMPARE_LESSTHAN", "COMPARE_GREATERTHANOREQUALTO" -> isRight ? CEILING : FLOOR;
-      case "COMPARE_GREATERTHAN", "COMPARE_LESSTHANOREQUALTO" -> isRight ? FLOOR : CEILING;
-      default ->
-          operand.equals(comparison.get("lower"))
-              ? CEILING
-              : operand.equals(comparison.get("upper")) ? FLOOR : UNNECESSARY;
-    };
+    boolean isSecond =
+        operand.equals(comparison.get("right")) || operand.equals(comparison.get("lower"));
+    return StringCasts.findRounding(
+        comparison.path("comparison_type").asText(comparison.path("type").asText()),
+        isSecond ? 1 : operand.equals(comparison.get("upper")) ? 2 : 0);
+  }
+
+  static boolean isComparingFunction(String name) {
+    return COMPARING_FUNCTION.matcher(name).matches();
   }
 
   /** Returns the index of the comparison that the operands of {@code expression} are part of. */
@@ -221,7 +200,7 @@ final class ComparedStrings {
     if (!type.startsWith("COMPARE_")
         && !type.equals("ARRAY_EXTRACT")
         && !expression.path("subquery_type").asText().equals("ANY")
-        && !COMPARING_FUNCTION.matcher(name).matches()) {
+        && !isComparingFunction(name)) {
       return SELECTING_EXPRESSIONS.contains(name) ? enclosingIndex : NO_COMPARISON;
     }
     return indexesByComparison.computeIfAbsent(
@@ -233,7 +212,7 @@ final class ComparedStrings {
   }
 
   /** Returns equal text for the spellings of one expression. */
-  static String normalizeExpression(JsonNode expression) {
+  private static String normalizeExpression(JsonNode expression) {
     JsonNode copy = expression.deepCopy();
     SyntaxTrees.visitObjects(
         copy,
@@ -279,7 +258,6 @@ final class ComparedStrings {
     namesByOperand.forEach((operand, name) -> probes.put(operand, _ -> "$" + name));
     Map<String, String> typeNames = probes.isEmpty() ? Map.of() : tryBind(probes).orElse(Map.of());
     Map<Operand, UnaryOperator<String>> casts = new HashMap<>();
-    Set<Operand> columnTypeOperands = new HashSet<>();
     for (Operand operand : Set.copyOf(operandsBySpan.values())) {
       // After a parameter without a type, DuckDB infers none for the others.
       Optional<String> typeName =
@@ -288,48 +266,26 @@ final class ComparedStrings {
       typeName
           .map(name -> StringCasts.findCast(name, operand.values(), operand.rounding()))
           .ifPresent(cast -> casts.put(operand, cast));
-      if (typeName.isPresent()
-          && !StringCasts.isTimeOfDay(typeName.get())
-          && !SqlTypes.parseTypeName(typeName.get()).equals(SqlTypes.STRING)) {
-        columnTypeOperands.add(operand);
-      }
     }
-    return applyCasts(casts, columnTypeOperands);
+    return new Rewrite(TokenSpan.replaceSpans(query, mapToSpans(casts)), query);
   }
 
-  /**
-   * The cast of a direct operand that is compared with a scalar column type shows in a column's
-   * name and in the result of nullif, on which programs for d310476 can rely. No other cast does.
-   */
-  private Rewrite applyCasts(
-      Map<Operand, UnaryOperator<String>> casts, Set<Operand> columnTypeOperands) {
-    Map<TokenSpan, UnaryOperator<String>> visibleCasts = new HashMap<>();
-    Map<TokenSpan, UnaryOperator<String>> allCasts = new HashMap<>();
+  private Map<TokenSpan, UnaryOperator<String>> mapToSpans(
+      Map<Operand, UnaryOperator<String>> replacementsByOperand) {
+    Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>();
     operandsBySpan.forEach((span, operand) -> {
-      UnaryOperator<String> cast = casts.get(operand);
-      if (cast == null) {
-        return;
-      }
-      if (directSpans.contains(span) && columnTypeOperands.contains(operand)) {
-        visibleCasts.put(span, cast);
-      } else if (!nullifSpans.contains(span)) {
-        allCasts.put(span, cast);
+      UnaryOperator<String> replacement = replacementsByOperand.get(operand);
+      if (replacement != null) {
+        replacements.put(span, replacement);
       }
     });
-    allCasts.putAll(visibleCasts);
-    return new Rewrite(
-        TokenSpan.replaceSpans(query, allCasts), TokenSpan.replaceSpans(query, visibleCasts));
+    return replacements;
   }
 
   /** Returns the types that DuckDB infers for the parameters in {@code probes}, by name. */
   private Optional<Map<String, String>> tryBind(Map<Operand, UnaryOperator<String>> probes) {
     Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>(probeReplacements);
-    operandsBySpan.forEach((span, operand) -> {
-      UnaryOperator<String> replacement = probes.get(operand);
-      if (replacement != null) {
-        replacements.put(span, replacement);
-      }
-    });
+    replacements.putAll(mapToSpans(probes));
     return ParameterInference.tryBind(session, TokenSpan.replaceSpans(query, replacements));
   }
 }

@@ -23,18 +23,19 @@ final class Database {
           "autoload_known_extensions = false",
           // Otherwise the memory of a failed query stays resident until later queries reuse it.
           "allocator_background_threads = true",
-          // It would merge two scans of a table although they were given different filters.
-          "disabled_optimizers = 'common_subplan'",
-          "allowed_configs = ['TimeZone', 'max_temp_directory_size']",
+          "allowed_configs = ['TimeZone', 'max_temp_directory_size', 'memory_limit', 'operator_memory_limit', '%s']"
+              .formatted(OptimizerSettings.NESTED_LOOP_SETTING),
           "enable_external_access = false",
           "lock_configuration = true");
 
   private final Handle environment = createHandle("environment", "environment_create");
   private final Handle instance;
+  private final SqlLimits.Budget budget;
   private final Path spillDirectory;
   private final BufferAllocator allocator = new RootAllocator();
 
   Database(SqlLimits.Budget budget, Path spillDirectory) {
+    this.budget = budget;
     this.spillDirectory = spillDirectory;
     try (Arena arena = Arena.ofConfined()) {
       Map<String, String> options =
@@ -59,9 +60,9 @@ final class Database {
           "instance_attach", instance.address(), 0, DuckDb.allocateViews(arena, ":memory:"), 0, 1);
     }
     try (Session session = openSession()) {
-      TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
+      TableCallbacks.registerFunctions(session.getConnection());
       ZonedNanosecondCasts.registerCasts(session.getConnection());
-      FractionalDigits.registerFunction(session.getConnection());
+      OptimizerSettings.restrictRules(session);
       session.executeCommand(
           "SET GLOBAL temp_directory = '%s'"
               .formatted(spillDirectory.toString().replace("'", "''")));
@@ -75,7 +76,22 @@ final class Database {
   }
 
   Session openSession() {
-    return new Session(
-        createHandle("connection", "connection_create", instance.address()), allocator);
+    var session =
+        new Session(
+            createHandle("connection", "connection_create", instance.address()),
+            allocator,
+            budget.memoryBytes());
+    try {
+      TableCallbacks.registerNameResolution(session.getConnection());
+      if (budget.threadCount() == 1) {
+        // Otherwise an aggregate can double its hash table past the limit instead of spilling.
+        session.executeCommand(
+            "SET operator_memory_limit = '%dB'".formatted(budget.memoryBytes() / 4 * 3));
+      }
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
+    return session;
   }
 }

@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
  * journal/bugs/sql-date-trunc.md.
  */
 final class DateTruncMacros {
+  static final List<String> NAMES = List.of("date_trunc", "datetrunc");
+
   /** A match that is no call only costs time. */
   private static final Pattern ANY_CALL = Pattern.compile("(?i)date_?trunc");
 
@@ -39,7 +41,7 @@ final class DateTruncMacros {
     }
     // CALL_WITH_CAST has its operand twice, so each nested call would double the expression.
     String body = isUtc && !canNestCalls(session, statement) ? CALL_WITH_CAST : CALL_IN_LIST;
-    for (String name : List.of("date_trunc", "datetrunc")) {
+    for (String name : NAMES) {
       session.executeCommand(
           "CREATE TEMPORARY MACRO %s(part, \"timestamp\") AS %s".formatted(name, body));
     }

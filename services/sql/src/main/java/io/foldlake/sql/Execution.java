@@ -159,7 +159,11 @@ final class Execution {
             : ParameterInference.tryProbe(
                     () -> ResultCasts.describeColumns(opened, rewrite.namingStatement(), values))
                 .orElse(List.of());
-    try (Session.Result result = startExactStatement(opened, rewrite.statement(), values)) {
+    if (!isSchemaOnly()) {
+      PlanGuard.admitPlan(opened, rewrite.statement(), values);
+      DateTruncMacros.createMacros(opened, rewrite.statement(), isUtc);
+    }
+    try (Session.Result result = startStatement(opened, rewrite.statement(), values)) {
       output.sendMessage(
           new ProcessMessage.ResultSchema(
               new ProcessMessage.Bytes(
@@ -189,16 +193,6 @@ final class Execution {
               columns.get(fields.size()).getFirst(), field.getFieldType(), field.getChildren()));
     }
     return new Schema(fields, schema.getCustomMetadata());
-  }
-
-  private Session.Result startExactStatement(
-      Session opened, String statement, List<QueryParameter> values) {
-    if (isSchemaOnly()) {
-      return startStatement(opened, statement, values);
-    }
-    StringEqualities.Rewrite rewrite = StringEqualities.addConditions(opened, statement, values);
-    DateTruncMacros.createMacros(opened, rewrite.statement(), isUtc);
-    return startStatement(opened, rewrite.statement(), rewrite.parameters());
   }
 
   private Session.Result startStatement(

@@ -51,7 +51,6 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
             .add(row.getFirst());
       }
       kinds.pureScalars.addAll(GENERIC_SCALARS);
-      kinds.pureScalars.add(FractionalDigits.FUNCTION_NAME);
       loaded = kinds;
     }
     return kinds;

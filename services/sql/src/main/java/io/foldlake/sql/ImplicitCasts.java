@@ -1,89 +1,186 @@
 package io.foldlake.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.foldlake.common.FoldlakeException;
+import java.math.RoundingMode;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The casts that DuckDB's binder puts on the operands of a query's comparisons. */
+/**
+ * Finds the casts in a {@link BoundPlan} that can round a string. DuckDB converts a string to the
+ * type that it is compared with, so {@code code = 2} would match {@code '1.5'}.
+ */
 final class ImplicitCasts {
   private static final Set<String> STRING_TYPES = Set.of("ENUM", "VARCHAR");
+  private static final Pattern ROUNDING_TYPE =
+      Pattern.compile("\\w*INT|U?INTEGER|BIGNUM|DECIMAL.*|FLOAT|DOUBLE|DATE|TIME.*");
 
-  private final Map<TokenSpan, Optional<String>> predicatesBySpan = new HashMap<>();
+  private ImplicitCasts() {}
 
-  /**
-   * By the spans of an operand and of the other, since a simple CASE casts one to several types.
-   */
-  private final Map<List<TokenSpan>, Optional<String>> predicatesBySpanPair = new HashMap<>();
-
-  private final Set<TokenSpan> boundSpans = new HashSet<>();
-
-  /** Finds no cast if {@code query}, which has no parameters, is invalid. */
-  ImplicitCasts(Session session, String query) {
-    JsonNode plan = StatementGuard.serializeQuery(session, "json_serialize_plan", query, true);
-    Execution.getCurrentExecution().checkNotFailed();
-    SyntaxTrees.visitObjects(
-        plan,
-        node -> {
-          boundSpans.add(TokenSpan.locateNode(node));
-          if (node.has("comparison")) {
-            addOperands(List.of(node.path("left"), node.path("right")));
-          } else if (node.path("type").asText().startsWith("COMPARE_")) {
-            addOperands(node.path("children").valueStream().toList());
-          }
-        });
+  /** Returns whether {@code node} casts a string that is no constant to a number, date or time. */
+  static boolean isStringCast(JsonNode node) {
+    return isStrictCast(node)
+        && !BoundPlan.isConstant(getSource(node))
+        && !isGeneratedCount(getSource(node))
+        && convertsString(BoundPlan.getType(getSource(node)), BoundPlan.getType(node));
   }
 
-  /** An implicit cast has the location of its operand. */
-  private void addOperands(List<JsonNode> operands) {
+  /** Throws INVALID_ARGUMENT for such a cast, in a plan that has no explicit one. */
+  static void refuseStringCast(JsonNode node) {
+    if (isStringCast(node)) {
+      String name = getSource(node).path("alias").asText().replaceFirst("^SUBQUERY$", "");
+      throw FoldlakeException.invalidArgument(
+          "%s would be implicitly cast to type=%s, which can round it; cast the string explicitly,"
+              + " as in %s::DOUBLE or %3$s::TIMESTAMP, or cast the other operand to VARCHAR",
+          name.isEmpty() ? "a string expression" : "string column=" + name,
+          formatType(BoundPlan.getType(node)),
+          name.isEmpty() ? "(expression)" : name);
+    }
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if {@code node} compares a string constant after rounding it. {@link
+   * ComparedStrings} prevents that only for a literal or parameter whose type it can infer.
+   */
+  static void refuseRoundedConstants(JsonNode node) {
+    String comparison = node.path("comparison").asText(node.path("type").asText());
+    if (!comparison.startsWith("COMPARE_")
+        && !ComparedStrings.isComparingFunction(BoundPlan.getFunctionName(node))) {
+      return;
+    }
+    List<JsonNode> operands =
+        node.has("comparison")
+            ? List.of(node.path("left"), node.path("right"))
+            : node.path("children").valueStream().toList();
     for (int index = 0; index < operands.size(); index++) {
       JsonNode operand = operands.get(index);
-      TokenSpan span = TokenSpan.locateNode(operand);
-      if (SyntaxTrees.hasType(operand, "OPERATOR_CAST") && span.length() > 0) {
-        JsonNode source = operand.at("/children/0");
-        JsonNode sourceType =
-            source.has("value") ? source.at("/value/type") : source.path("return_type");
-        Optional<String> predicate =
-            STRING_TYPES.contains(sourceType.path("id").asText())
-                ? RoundingPredicates.createPredicate("$1", operand.path("return_type"))
-                : Optional.empty();
-        predicatesBySpan.merge(span, predicate, ImplicitCasts::mergePredicates);
-        predicatesBySpanPair.merge(
-            locatePair(operands, index), predicate, ImplicitCasts::mergePredicates);
+      // An implicit cast has the location of its source.
+      if (BoundPlan.isCast(operand)
+          && BoundPlan.isConstant(getSource(operand))
+          && isString(BoundPlan.getType(getSource(operand)))
+          && TokenSpan.locateNode(operand).equals(TokenSpan.locateNode(getSource(operand)))) {
+        refuseRoundedConstant(operand, StringCasts.findRounding(comparison, index));
       }
     }
   }
 
-  /** Returns nothing for an operand that has several casts, as {@code COLUMNS(*)} can. */
-  private static Optional<String> mergePredicates(Optional<String> first, Optional<String> second) {
-    return first.equals(second) ? first : Optional.empty();
-  }
-
-  private static List<TokenSpan> locatePair(List<JsonNode> operands, int index) {
-    return List.of(
-        TokenSpan.locateNode(operands.get(index)),
-        TokenSpan.locateNode(index == 0 ? operands.getLast() : operands.getFirst()));
-  }
-
-  boolean hasRoundingCast() {
-    return predicatesBySpanPair.values().stream().anyMatch(Optional::isPresent);
+  private static void refuseRoundedConstant(JsonNode cast, RoundingMode rounding) {
+    String text = getSource(cast).at("/value/value").asText();
+    List<String> values = StringCasts.listRoundableValues(text);
+    if (!values.isEmpty()
+        && listScalarTypes(BoundPlan.getType(cast))
+            .anyMatch(typeName -> StringCasts.findCast(typeName, values, rounding) != null)) {
+      throw FoldlakeException.invalidArgument(
+          "value='%.100s' would be implicitly cast to type=%s, which rounds it; cast the string explicitly",
+          text, formatType(BoundPlan.getType(cast)));
+    }
   }
 
   /**
-   * Returns the predicate on $1 that is true if the cast of the operand at {@code index} rounds a
-   * string.
+   * Throws INVALID_ARGUMENT if {@code node} is an INTERSECT or EXCEPT that compares numbers, dates
+   * or times as text, in a plan that has no explicit cast of them.
    */
-  Optional<String> findRoundingPredicate(List<JsonNode> operands, int index) {
-    List<TokenSpan> spans = locatePair(operands, index);
-    return predicatesBySpanPair.getOrDefault(
-        spans, predicatesBySpan.getOrDefault(spans.getFirst(), Optional.empty()));
+  static void refuseMixedSetOperation(JsonNode node) {
+    if (isMixedSetOperation(node)) {
+      throw FoldlakeException.invalidArgument(
+          "a number, date or time in INTERSECT or EXCEPT would be implicitly cast to type=VARCHAR,"
+              + " in which '2.0' differs from 2; cast one of the two columns explicitly");
+    }
   }
 
-  /** The plan has only one of the equal expressions in a select list and its GROUP BY. */
-  boolean isBound(TokenSpan span) {
-    return boundSpans.contains(span);
+  static boolean isMixedSetOperation(JsonNode node) {
+    return (SyntaxTrees.hasType(node, "LOGICAL_INTERSECT")
+            || SyntaxTrees.hasType(node, "LOGICAL_EXCEPT"))
+        && node.path("children").valueStream().anyMatch(ImplicitCasts::castsColumnToString);
+  }
+
+  /** A correlated operand has a further projection and a cross product above its casts. */
+  private static boolean castsColumnToString(JsonNode operator) {
+    return operator.path("type").asText().matches("LOGICAL_(PROJECTION|CROSS_PRODUCT)")
+        && (operator.path("children").valueStream().anyMatch(ImplicitCasts::castsColumnToString)
+            || operator
+                .path("expressions")
+                .valueStream()
+                .anyMatch(column ->
+                    isStrictCast(column)
+                        && convertsString(
+                            BoundPlan.getType(column), BoundPlan.getType(getSource(column)))));
+  }
+
+  /** SUMMARIZE casts its counts to strings and back, with casts that are not in the statement. */
+  private static boolean isGeneratedCount(JsonNode string) {
+    return BoundPlan.isCast(string)
+        && !string.has("query_location")
+        && formatType(BoundPlan.getType(getSource(string))).equals("BIGINT");
+  }
+
+  /** A TRY_CAST is always explicit. */
+  private static boolean isStrictCast(JsonNode node) {
+    return BoundPlan.isCast(node) && !node.at("/function_data/try_cast").asBoolean();
+  }
+
+  private static JsonNode getSource(JsonNode cast) {
+    return cast.path("children").path(0);
+  }
+
+  private static boolean isString(JsonNode type) {
+    return STRING_TYPES.contains(type.path("id").asText());
+  }
+
+  private static boolean convertsString(JsonNode source, JsonNode target) {
+    if (isString(source)) {
+      return listScalarTypes(target).anyMatch(ROUNDING_TYPE.asMatchPredicate());
+    }
+    List<JsonNode> sources = listChildTypes(source);
+    List<JsonNode> targets = listChildTypes(target);
+    List<String> sourceNames = listFieldNames(source);
+    List<String> targetNames = listFieldNames(target);
+    boolean matchesByName = !sourceNames.isEmpty() && !targetNames.isEmpty();
+    return IntStream.range(0, sources.size())
+        .anyMatch(index -> {
+          int targetIndex = matchesByName ? targetNames.indexOf(sourceNames.get(index)) : index;
+          return targetIndex >= 0
+              && targetIndex < targets.size()
+              && convertsString(sources.get(index), targets.get(targetIndex));
+        });
+  }
+
+  /** A value that is cast to a UNION keeps its type, so the members of one are not listed. */
+  private static List<JsonNode> listChildTypes(JsonNode type) {
+    JsonNode info = type.path("type_info");
+    if (type.path("id").asText().matches("UNION|VARIANT")) {
+      return List.of();
+    }
+    return info.has("child_type")
+        ? List.of(info.path("child_type"))
+        : info.path("child_types").valueStream().map(field -> field.path("second")).toList();
+  }
+
+  /** Returns nothing unless {@code type} is a struct with named fields. */
+  private static List<String> listFieldNames(JsonNode type) {
+    List<String> names =
+        type.at("/type_info/child_types")
+            .valueStream()
+            .map(field -> SyntaxTrees.foldCase(field.path("first").asText()))
+            .toList();
+    return names.contains("") ? List.of() : names;
+  }
+
+  private static Stream<String> listScalarTypes(JsonNode type) {
+    List<JsonNode> children = listChildTypes(type);
+    return children.isEmpty()
+        ? Stream.of(formatType(type))
+        : children.stream().flatMap(ImplicitCasts::listScalarTypes);
+  }
+
+  private static String formatType(JsonNode type) {
+    String name = type.path("id").asText();
+    return name.equals("DECIMAL")
+        ? "DECIMAL(%d,%d)"
+            .formatted(type.at("/type_info/width").asInt(), type.at("/type_info/scale").asInt())
+        : name;
   }
 }

@@ -30,6 +30,10 @@ final class QueryTime {
 
   private QueryTime() {}
 
+  static boolean hasMacro(String functionName) {
+    return functionName.equals("now") || DERIVED_MACROS.containsKey(functionName);
+  }
+
   /** Has the node fix the time, if the admitted {@code statement} can read it. */
   static void fixTime(
       Execution execution, Session session, String statement, List<QueryParameter> parameters) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.c.ArrowArray;
@@ -30,14 +31,20 @@ import org.jspecify.annotations.Nullable;
 /** A DuckDB connection. Only {@link #interruptStatement} may be called from another thread. */
 final class Session implements AutoCloseable {
   private static final int BATCH_ROW_COUNT = 8192;
+
+  /** DuckDB's JSON writer reserves six times the size of a string, and touches little of that. */
+  private static final int EXTRA_MEMORY_FACTOR = 3;
+
   private static final Set<String> UNRESOLVED_TYPE_NAMES =
       Set.of("UNKNOWN", "INVALID", "ANY", "\"NULL\"");
 
   private final Handle connection;
   private final BufferAllocator allocator;
+  private final long memoryBytes;
   private boolean isClosed;
 
-  Session(Handle connection, BufferAllocator allocator) {
+  Session(Handle connection, BufferAllocator allocator, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.connection = connection;
     this.allocator = allocator;
   }
@@ -155,6 +162,28 @@ final class Session implements AutoCloseable {
     return rows;
   }
 
+  /** Calls {@code step}, and again with a raised memory limit if it exceeds the query's share. */
+  <T> T callWithExtraMemory(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (FoldlakeException e) {
+      if (!SqlLimits.isMemoryError(e)) {
+        throw e;
+      }
+    }
+    setMemoryLimit(EXTRA_MEMORY_FACTOR * memoryBytes);
+    try {
+      return step.get();
+    } finally {
+      setMemoryLimit(memoryBytes);
+    }
+  }
+
+  /** Synchronized, since an interrupt would leave the raised limit to later queries. */
+  private synchronized void setMemoryLimit(long limitBytes) {
+    executeCommand("SET GLOBAL memory_limit = '%dB'".formatted(limitBytes));
+  }
+
   private Schema importSchema(Handle result) {
     try (ArrowSchema exported = ArrowSchema.allocateNew(allocator)) {
       callFunction("arrow_result_get_schema", result.address(), exported.memoryAddress());
@@ -194,7 +223,8 @@ final class Session implements AutoCloseable {
                 "statement_iterator",
                 "parse_sql",
                 getConnection(),
-                arena.allocateFrom(sql).address())) {
+                arena.allocateFrom(sql).address(),
+                /* apply_invalidation_policy */ 0)) {
       return createHandle("sql_statement", "statement_iterator_next", statements.address());
     }
   }

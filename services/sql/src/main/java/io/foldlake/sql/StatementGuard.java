@@ -42,7 +42,6 @@ final class StatementGuard {
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private static final Pattern CONSTANT_TOKEN = Pattern.compile("(?:[0-9]++|'[^']*+')\\s*+");
   private static final Pattern ALLOCATION_ERROR = Pattern.compile("(?i)out of memory|bad.alloc");
   private static final Pattern INTEGER_TOKEN = Pattern.compile("[0-9]++\\s*+");
 
@@ -70,7 +69,7 @@ final class StatementGuard {
     }
     List<String> tokens = session.splitTokens(sql);
     String withoutComments =
-        tokens.stream().dropWhile(BLANK_TOKEN.asPredicate()).collect(Collectors.joining());
+        tokens.stream().dropWhile(StatementGuard::isBlank).collect(Collectors.joining());
     if (SHOW_TABLES.matcher(withoutComments).matches()) {
       return "FROM tables() ORDER BY table_name";
     }
@@ -86,10 +85,15 @@ final class StatementGuard {
     return statement;
   }
 
-  /** Replaces each integer with a NUL character. A string stays, since it can name a table. */
+  /**
+   * Replaces each integer with a NUL character. A string stays, since it can name a table, and so
+   * do the integers of a statement with GROUP BY, which can name columns.
+   */
   private static String removeConstants(List<String> tokens) {
+    boolean hasGroups =
+        tokens.stream().anyMatch(token -> token.regionMatches(true, 0, "GROUP", 0, 5));
     return tokens.stream()
-        .map(token -> INTEGER_TOKEN.matcher(token).matches() ? "\0" : token)
+        .map(token -> !hasGroups && INTEGER_TOKEN.matcher(token).matches() ? "\0" : token)
         .collect(Collectors.joining());
   }
 
@@ -110,7 +114,8 @@ final class StatementGuard {
   }
 
   private static void checkStatement(Session session, String sql) {
-    JsonNode tree = parseQueries(session, shortenLists(session.splitTokens(removeExplain(sql))));
+    List<String> tokens = ConstantLists.shortenLists(session, removeExplain(sql));
+    JsonNode tree = parseQueries(session, String.join("", tokens));
     if (tree.path("error").asBoolean()) {
       throw tree.path("error_type").asText().equals("parser")
           ? FoldlakeException.invalidArgument("%s", tree.path("error_message").asText())
@@ -122,42 +127,12 @@ final class StatementGuard {
           "statement_count=%d; expected 1", tree.path("statements").size());
     }
     checkSources(tree, getCatalogViewNames(session));
+    DefectGuard.checkSyntax(tree);
   }
 
-  /**
-   * Of the constants with which an IN list starts, keeps the last, and one of the other kind
-   * (integer or string), since both decide the type of the comparison. The tree takes about 1 KB
-   * for each.
-   */
-  static String shortenLists(List<String> tokens) {
-    var text = new StringBuilder();
-    int index = 0;
-    while (index < tokens.size()) {
-      boolean startsList =
-          index > 0 && isToken(tokens, index - 1, "IN") && isToken(tokens, index, "(");
-      text.append(tokens.get(index++));
-      boolean hasBothKinds = false;
-      while (startsList
-          && isConstant(tokens, index)
-          && isToken(tokens, index + 1, ",")
-          && isConstant(tokens, index + 2)) {
-        if (!hasBothKinds
-            && tokens.get(index).startsWith("'") != tokens.get(index + 2).startsWith("'")) {
-          text.append(tokens.get(index)).append(',');
-          hasBothKinds = true;
-        }
-        index += 2;
-      }
-    }
-    return text.toString();
-  }
-
-  private static boolean isToken(List<String> tokens, int index, String text) {
-    return index < tokens.size() && tokens.get(index).strip().equalsIgnoreCase(text);
-  }
-
-  private static boolean isConstant(List<String> tokens, int index) {
-    return index < tokens.size() && CONSTANT_TOKEN.matcher(tokens.get(index)).matches();
+  /** Returns whether {@code token} is white space or a comment. */
+  static boolean isBlank(String token) {
+    return BLANK_TOKEN.matcher(token).find();
   }
 
   static String removeExplain(String sql) {
@@ -171,32 +146,30 @@ final class StatementGuard {
 
   /** A tree that {@code skipsEmpty} fields is smaller, but DuckDB cannot read it back. */
   static JsonNode parseQueries(Session session, String sql, boolean skipsEmpty) {
-    return serializeQuery(session, "json_serialize_sql", sql, skipsEmpty);
-  }
-
-  /** Returns the result of the DuckDB function {@code functionName} for {@code sql}. */
-  static JsonNode serializeQuery(
-      Session session, String functionName, String sql, boolean skipsEmpty) {
     try {
       JsonNode tree =
           MAPPER.readTree(
               session
                   .readTextRows(
-                      "SELECT %2$s(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
-                          .formatted(skipsEmpty, functionName),
+                      "SELECT json_serialize_sql(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
+                          .formatted(skipsEmpty),
                       List.of(new QueryParameter("VARCHAR", sql)))
                   .getFirst()
                   .getFirst());
-      String errorType = tree.path("error_type").asText();
-      String errorMessage = tree.path("error_message").asText();
-      if (!errorType.equals("parser")
-          && ALLOCATION_ERROR.matcher(errorType + errorMessage).find()) {
-        throw SqlLimits.createMemoryError(errorMessage);
-      }
+      checkAllocationError(tree);
       return tree;
     } catch (JsonProcessingException e) {
       throw FoldlakeException.limitExceeded(
           "the statement is too complex: %s", e.getOriginalMessage());
+    }
+  }
+
+  /** Throws LIMIT_EXCEEDED if DuckDB lacked the memory for the syntax tree or plan {@code tree}. */
+  static void checkAllocationError(JsonNode tree) {
+    String errorType = tree.path("error_type").asText();
+    String errorMessage = tree.path("error_message").asText();
+    if (!errorType.equals("parser") && ALLOCATION_ERROR.matcher(errorType + errorMessage).find()) {
+      throw SqlLimits.createMemoryError(errorMessage);
     }
   }
 

@@ -92,6 +92,21 @@ final class StringCasts {
     return widerName.equals(typeName) ? null : token -> "CAST(" + token + " AS " + widerName + ")";
   }
 
+  /**
+   * Returns the direction in which an operand of a comparison can be rounded with the same result.
+   */
+  static RoundingMode findRounding(String comparisonType, int operandIndex) {
+    return switch (comparisonType) {
+      case "COMPARE_LESSTHAN", "COMPARE_GREATERTHANOREQUALTO" ->
+          operandIndex == 1 ? CEILING : FLOOR;
+      case "COMPARE_GREATERTHAN", "COMPARE_LESSTHANOREQUALTO" ->
+          operandIndex == 1 ? FLOOR : CEILING;
+      case "COMPARE_BETWEEN", "COMPARE_NOT_BETWEEN" ->
+          List.of(UNNECESSARY, CEILING, FLOOR).get(operandIndex);
+      default -> UNNECESSARY;
+    };
+  }
+
   static boolean isTimeOfDay(String typeName) {
     return typeName.matches("TIME(_NS| WITH TIME ZONE)?");
   }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,40 +40,6 @@ final class SyntaxTrees {
         .getFirst();
   }
 
-  /**
-   * Returns nothing if DuckDB prints {@code tree} as a text that parses to another tree. Can modify
-   * {@code tree}.
-   */
-  Optional<String> formatVerifiedQuery(JsonNode tree) {
-    String query = formatQuery(tree);
-    return normalizeQuery(parseQuery(query)).equals(normalizeQuery(tree))
-        ? Optional.of(query)
-        : Optional.empty();
-  }
-
-  /**
-   * Returns the query node without the differences that printing makes: a subquery around each
-   * VALUES list, an alias on each named argument, a function call for LIKE with ESCAPE, and no
-   * RESPECT NULLS.
-   */
-  private static JsonNode normalizeQuery(JsonNode tree) {
-    visitObjects(
-        tree,
-        node -> {
-          node.remove(List.of("is_operator", "has_ignore_nulls"));
-          JsonNode source = node.at("/subquery/node/from_table");
-          if (hasType(source, "EXPRESSION_LIST")
-              && node.path("alias").equals(source.path("alias"))) {
-            replaceNode(node, source);
-          }
-          if (!node.path("name").asText().isEmpty()
-              && node.get("expression") instanceof ObjectNode argument) {
-            argument.remove("alias");
-          }
-        });
-    return tree.at("/statements/0/node");
-  }
-
   /** Returns the name that DuckDB gives to a result column without an alias. */
   String formatExpression(JsonNode expression) {
     return formatQuery(fillTemplate("SELECT $1", expression)).substring("SELECT ".length());
@@ -88,12 +53,6 @@ final class SyntaxTrees {
   /** As {@link #createSelect}, for an expression. */
   ObjectNode createExpression(String template, JsonNode... arguments) {
     return (ObjectNode) createSelect("SELECT " + template, arguments).at("/select_list/0");
-  }
-
-  /** As {@link #createExpression}, for a {@code template} that is not constant. */
-  JsonNode parseExpression(String template, JsonNode... arguments) {
-    return replaceParameters(parseQuery("SELECT " + template), arguments)
-        .at("/statements/0/node/select_list/0");
   }
 
   ObjectNode createColumnReference(String name) {
@@ -116,11 +75,7 @@ final class SyntaxTrees {
   }
 
   private JsonNode fillTemplate(String template, JsonNode... arguments) {
-    return replaceParameters(
-        TEMPLATES.computeIfAbsent(template, this::parseQuery).deepCopy(), arguments);
-  }
-
-  private static JsonNode replaceParameters(JsonNode tree, JsonNode... arguments) {
+    JsonNode tree = TEMPLATES.computeIfAbsent(template, this::parseQuery).deepCopy();
     visitObjects(
         tree,
         node -> {

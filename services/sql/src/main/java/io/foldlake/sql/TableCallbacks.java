@@ -93,8 +93,8 @@ final class TableCallbacks {
 
   private TableCallbacks() {}
 
-  /** Registers the functions and the name resolution for all connections of an instance. */
-  static void registerCallbacks(long instance, long connection) {
+  /** Registers the functions for all connections of an instance. */
+  static void registerFunctions(long connection) {
     long factory = getLong("connection_get_factory", connection);
     for (TableFunction function : TableFunction.values()) {
       registerFunction(connection, factory, new Variant(function, false));
@@ -102,9 +102,17 @@ final class TableCallbacks {
         registerFunction(connection, factory, new Variant(function, true));
       }
     }
+  }
+
+  /**
+   * Makes {@code connection} resolve table names. DuckDB tries a connection's callback before its
+   * own, which take a name such as {@code sales.csv} for a file.
+   */
+  static void registerNameResolution(long connection) {
+    long factory = getLong("connection_get_factory", connection);
     try (Handle scan = createHandle("replacement_scan", "replacement_scan_create", factory)) {
       callFunction("replacement_scan_set_callback", scan.address(), RESOLVE_NAME);
-      callFunction("instance_register_replacement_scan", instance, scan.address());
+      callFunction("connection_register_replacement_scan", connection, scan.address());
     }
   }
 
@@ -172,6 +180,10 @@ final class TableCallbacks {
               ? TableFunction.READ_TABLE
               : TableFunction.INFORMATION_SCHEMA;
       String tableName = DuckDb.getString("qname_get_part", name.address(), partCount - 1);
+      if (tableName.contains("/")) {
+        throw FoldlakeException.invalidArgument(
+            "name=%s is a path, and a query cannot read files", tableName);
+      }
       try (Handle function =
               createHandle(
                   "qname", "qname_create", DuckDb.allocateViews(arena, reader.getSqlName()), 1);

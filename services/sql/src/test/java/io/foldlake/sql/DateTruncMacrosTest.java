@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.runtime.Futures;
-import io.foldlake.runtime.SystemScheduler;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -24,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares queries that call {@code date_trunc} with plain DuckDB without its optimizer. */
 @Timeout(300)
@@ -92,22 +88,12 @@ class DateTruncMacrosTest {
           .lines()
           .toList();
 
-  private final SystemScheduler scheduler = new SystemScheduler();
-  private SqlEngine engine;
+  private TestEngine engine;
   private Connection reference;
 
   @BeforeAll
   void openEngines(@TempDir Path spillDirectory) throws SQLException {
-    var limits =
-        new SqlLimits(
-            new SqlLimits.Budget(64 << 20, 256 << 20, 1),
-            spillDirectory,
-            1,
-            1,
-            Duration.ofMinutes(1),
-            ProcessMemory.UNLIMITED,
-            () -> 1L << 40);
-    engine = new SqlEngine(null, scheduler, limits);
+    engine = new TestEngine(spillDirectory);
     reference = DriverManager.getConnection("jdbc:duckdb:");
   }
 
@@ -115,7 +101,6 @@ class DateTruncMacrosTest {
   void closeEngines() throws SQLException {
     reference.close();
     engine.close();
-    scheduler.close();
   }
 
   @ParameterizedTest
@@ -165,20 +150,6 @@ class DateTruncMacrosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A call with DuckDB's catalog bypasses the macro",
-      withExceptions = AssertionError.class)
-  void comparesCatalogQualifiedDateTrunc() {
-    compareQueries(
-        "UTC",
-        List.of(
-            SOURCE + "SELECT id FROM t WHERE system.main.date_trunc('hour', due) = '2026-01-02'"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The macro refuses unpacked columns",
-      withExceptions = AssertionError.class)
   void unpacksColumnsIntoDateTrunc() {
     compareQueries(
         "UTC", List.of(SOURCE + "SELECT date_trunc(*COLUMNS('part|due')) AS start FROM t"));
@@ -215,15 +186,11 @@ class DateTruncMacrosTest {
   }
 
   private List<String> readActualRows(String zone, String sql, QueryParameter... parameters) {
-    var sink = new CollectingSink();
     try {
-      Futures.join(
-          engine.executeQuery(
-              null, "SET TimeZone = '" + zone + "';" + sql, List.of(parameters), sink));
+      return engine.readValues("SET TimeZone = '" + zone + "';" + sql, parameters);
     } catch (FoldlakeException e) {
       return List.of(e.toString());
     }
-    return sink.values;
   }
 
   private List<String> readExpectedRows(String zone, String sql) {

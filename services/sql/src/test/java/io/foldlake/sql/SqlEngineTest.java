@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -557,78 +556,10 @@ class SqlEngineTest {
   }
 
   @Test
-  void keepsTheStringThatNullifReturns() {
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      Map.of(
-              "nullif(coalesce(rate, '1.5'), 0)",
-              "1.25",
-              "nullif(if(rate = '1.5', '1', '007'), 0)",
-              "007",
-              "nullif(trim('1.50'), 0)",
-              "1.50",
-              "nullif(trim('0.40'), (1) - (1))",
-              "0.40",
-              "nullif(trim('1.50'), 1.5)",
-              "null",
-              "nullif(trim('1e-25'), 1800000000000000001)",
-              "1e-25",
-              "nullif(trim('04:30:00.0000004'), TIME '04:30')",
-              "04:30:00.0000004",
-              "nullif(trim('2027-01-01 04:30'), DATE '2027-01-01')",
-              "2027-01-01 04:30",
-              "nullif('[1.50]', [2])",
-              "[1.50]")
-          .forEach((expression, expected) ->
-              assertThat(runQuery(engine, "SELECT " + expression + " FROM (SELECT '1.25' rate)"))
-                  .as(expression)
-                  .containsExactly(expected));
-    }
-  }
-
-  @Test
-  void takesTheScaleOnlyFromStringsThatReachTheComparison() {
-    String source =
-        " FROM (SELECT 1800000000000000001 id, 2 q, '1800000000000000001' code, NULL::VARCHAR absent,"
-            + " TIMESTAMPTZ '1970-01-01' created_at)";
-    var assertions = new SoftAssertions();
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      Map.of(
-              "created_at = left(?, 26)", "1970-01-01 00:00:00.000000789",
-              "created_at = (?->>'a')",
-                  "{\"a\": \"1970-01-01T00:00:00Z\", \"b\": \"2027-01-01T10:00:00.123456789Z\"}",
-              "id = (?->>'id')", "{\"id\": 1800000000000000001, \"rate\": 3.3333333333333335e-05}",
-              "id = coalesce(absent, ?->>'id')", "{\"id\": 1800000000000000001, \"rate\": 1e-25}",
-              "id = if(code = ?, '0', code)", "1e-25",
-              "id = nullif(code, ?)", "1e-25",
-              "q != (?->>'q')", "{\"q\": 1.5}",
-              "q != coalesce(absent, trim(?))", "1.5",
-              "q != trim(if(q > 0, ?, code))::VARCHAR", "1.5",
-              "q != (SELECT ? FROM range(1))", "1.5")
-          .forEach((predicate, value) ->
-              assertions
-                  .assertThatCode(() ->
-                      assertThat(
-                              runQuery(
-                                  engine,
-                                  "SELECT " + predicate + source,
-                                  new QueryParameter("VARCHAR", value)))
-                          .containsExactly("true"))
-                  .as(predicate)
-                  .doesNotThrowAnyException());
-    }
-    assertions.assertAll();
-  }
-
-  @Test
   void keepsTheNamesOfColumnsThatCompareStrings() {
-    String query =
-        "SELECT q = lower('2.5'), [q] = '[1.5]', '1.5' IN (SELECT q), q = '1.5' FROM (SELECT 2 q)";
+    String query = "SELECT [q] = '[1.5]', '1.5' IN (SELECT q), q = '1.5' FROM (SELECT 2 q)";
     List<String> expectedNames =
-        List.of(
-            "(q = lower('2.5'))",
-            "(list_value(q) = '[1.5]')",
-            "('1.5' = ANY(SELECT q))",
-            "(q = CAST('1.5' AS DECIMAL(4, 1)))");
+        List.of("(list_value(q) = '[1.5]')", "('1.5' = ANY(SELECT q))", "(q = '1.5')");
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       for (String sql : List.of(query, "FROM (" + query + ")")) {
         var sink = new CollectingSink();
@@ -665,7 +596,7 @@ class SqlEngineTest {
   }
 
   @Test
-  void keepsDigitsOfNestedStringsAndStringExpressions() {
+  void keepsDigitsOfNestedStrings() {
     String source =
         " FROM (SELECT 2 q, [2, 7000] zones, [2, 7]::INTEGER[2] pair, MAP {2: 1} rates,"
             + " {'DATE': 2, 'w': 1.5::FLOAT} fields, TIME '04:30' cutoff, DATE '2027-01-01' due)";
@@ -684,19 +615,8 @@ class SqlEngineTest {
             "[due] = '[2027-01-01 0#:00]'",
             "[cutoff] = '[04:30:00.000000#]'",
             "[1.25] = '[1.25#]'",
-            "zones = nullif('[2.#,7000]', '')",
-            "q = coalesce(NULL, '2.#')",
-            "q = coalesce('2.0#', '1.5', '12:00')",
-            "nullif('2.#', '') = q",
-            "NOT q != ('2.#')::VARCHAR",
-            "q IS NOT DISTINCT FROM ('2') || (('.#'))",
-            "q IN (7, ('2.#').lower())",
-            "q = (SELECT '2.#')",
-            "nullif(q, trim('2.#')) IS NULL",
-            "q = CASE WHEN q = '1.5' THEN '2' ELSE '2.#' END",
-            "CASE trim('2.#') WHEN 1 THEN false WHEN q THEN true ELSE false END",
-            "due = nullif('2027-01-01 0#:00', '')",
-            "cutoff = nullif('04:30:00.000000#', '')",
+            "nullif('2.#', q) IS NULL",
+            "nullif('04:30:00.000000#', cutoff) IS NULL",
             "q = '2.#'::DOUBLE",
             "q + # = '1.5'::INTEGER",
             "'2.00' = trim('2.0#')");
@@ -717,66 +637,11 @@ class SqlEngineTest {
       assertThat(
               runQuery(
                   engine,
-                  "SELECT zones = ? OR q = nullif(?, '')" + source,
+                  "SELECT zones = ? OR q = ?" + source,
                   new QueryParameter("VARCHAR", "[1.5, 7000]"),
                   new QueryParameter("VARCHAR", "1.5")))
           .containsExactly("false");
-      assertThat(runQuery(engine, "SELECT Q = trim('1.5')" + source + " GROUP BY q = trim('1.5')"))
-          .containsExactly("false");
     }
-  }
-
-  @Test
-  void keepsDigitsOfStringColumnsInEveryKindOfEquality() {
-    String source = "WITH t AS (SELECT '1.5' code, '2.0' whole, NULL::VARCHAR absent, 2 q) ";
-    var assertions = new SoftAssertions();
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      for (String predicate :
-          List.of(
-              "code != 2 AND whole = 2 AND code = 1.5 AND code::INTEGER = 2",
-              "code::TEXT != 2 AND code::VARCHAR != q AND code::JSON != q",
-              "(code = NULL::INTEGER) IS NULL AND (absent != q) IS NULL",
-              "(code IN (2, NULL)) IS NULL AND (q IN (code, absent)) IS NULL",
-              "absent IS NOT DISTINCT FROM NULL::INTEGER",
-              "q IN (code, whole) AND code IN (7, code)",
-              "code NOT IN (" + "7, ".repeat(3000) + "2)",
-              "q NOT IN (" + "7, ".repeat(3000) + "code)",
-              "CASE code " + "WHEN 2 THEN false ".repeat(300) + "ELSE true END",
-              "nullif(nullif(nullif(nullif(code, 0), 1), 2), 3) = '1.5'",
-              "EXISTS (SELECT code::INTEGER AS rounded FROM t WHERE rounded = 2)",
-              "SELECT code FROM (SELECT * REPLACE (code != 2 AS code) FROM t)",
-              "trim('(1.5, 2)') != (q, q)",
-              "list_filter([code, whole], lambda item: item = 2) = ['2.0']",
-              "q != split_part('1.5,2', ',', 1)",
-              "q != (VALUES ('1.5'))",
-              "SELECT item != 2 FROM (VALUES ('1.5')) items(item)",
-              "SELECT count(*) = 0 FROM t a JOIN t b ON a.code = b.q",
-              "SELECT b.q IS NULL FROM t a LEFT JOIN t b ON b.q = a.code",
-              "NOT EXISTS (FROM t b WHERE b.q = t.code)",
-              "NOT EXISTS (FROM t b WHERE b.code = t.q)",
-              "NOT EXISTS (SELECT trim(code) AS trimmed FROM t WHERE trimmed = 2)",
-              "SELECT t.CODE != 2 FROM t GROUP BY code != 2 ORDER BY code != 2",
-              "SELECT code != 2 FROM t GROUP BY code, code != 2",
-              "SELECT code != 2 FROM t GROUP BY code HAVING code != 2",
-              "SELECT max(code) != 2 FROM t",
-              "SELECT max(code) OVER () != 2 FROM t",
-              "SELECT count_if(code = 2) + count_if(code = 2) = 0 FROM t",
-              "SELECT \"(code != 2)\" FROM (SELECT code != 2 FROM t)",
-              "trim('2027-01-01 00:00:00.4') != '2027-01-01'::TIMESTAMP_S",
-              "trim('2027-01-01 00:00:00.0004') != '2027-01-01'::TIMESTAMP_MS",
-              "trim('2027-01-01 00:00:00.0000004Z') != '2027-01-01'::TIMESTAMPTZ",
-              "trim('2027-01-01 00:00:00.0000004') = '2027-01-01 00:00:00.0000004'::TIMESTAMP_NS",
-              "trim('2027-01-01 00:00:00.0000004Z') = '2027-01-01 00:00:00.0000004Z'::TIMESTAMPTZ_NS",
-              "nullif('04:30:00.0000004', TIME '04:30') IS NOT NULL")) {
-        assertions
-            .assertThatCode(() ->
-                assertThat(runQuery(engine, source + "SELECT (" + predicate + ") FROM t"))
-                    .containsExactly("true"))
-            .as("%.150s", predicate)
-            .doesNotThrowAnyException();
-      }
-    }
-    assertions.assertAll();
   }
 
   @Test
@@ -784,13 +649,12 @@ class SqlEngineTest {
     List<String> equalities =
         List.of(
             "code = amount",
-            "NOT amount != trim(code)",
+            "NOT amount != code",
             "code IS NOT DISTINCT FROM amount",
             "code IN (amount, 99)",
             "amount IN (99, code)",
             "nullif(code, amount) IS NULL",
-            "CASE amount WHEN code THEN true ELSE false END",
-            "[amount] = '[' || code || ']'");
+            "CASE amount WHEN code THEN true ELSE false END");
     var random = new Random(24);
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       for (int index = 0; index < 200; index++) {
@@ -806,9 +670,9 @@ class SqlEngineTest {
               default -> " " + value.movePointRight(2).toPlainString() + "E-2";
             };
         String sql =
-            "SELECT %s FROM (SELECT ? AS code, '%s'::%s AS amount)"
+            "SELECT %s FROM (SELECT '%s'::%s AS amount)"
                 .formatted(
-                    equalities.get(index % equalities.size()),
+                    equalities.get(index % equalities.size()).replace("code", "?"),
                     amount,
                     scale == 0 ? "BIGINT" : "DECIMAL(18, " + scale + ")");
         assertThat(runQuery(engine, sql, new QueryParameter("VARCHAR", code)))

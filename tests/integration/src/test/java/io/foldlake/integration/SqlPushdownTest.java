@@ -608,7 +608,7 @@ class SqlPushdownTest {
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(16);
     compareResults("FROM $T WHERE id = 17 AND region = lpad('orth', 5, 'n')");
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(17);
-    compareResults("FROM $T WHERE id = trim(' 17') AND region = 'north'");
+    compareResults("FROM $T WHERE id = trim(' 17')::INTEGER AND region = 'north'");
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(18);
   }
 

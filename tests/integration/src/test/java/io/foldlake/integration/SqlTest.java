@@ -81,6 +81,20 @@ class SqlTest extends RunningClusterTest {
   }
 
   @Test
+  void readsTableWhoseNameHasFileExtension() throws SQLException {
+    try (Connection connection = openConnection()) {
+      for (String name : List.of("sales.csv", "sales.parquet", "sales.json.gz")) {
+        commitRows(createTable(name), List.of(1, name, "4.50"));
+        assertThat(runQuery(connection, "SELECT status FROM \"" + name + '"'))
+            .containsExactly(name);
+        assertThat(runQuery(connection, "SELECT sum(charge) FROM main.\"" + name + '"'))
+            .containsExactly("4.50");
+        client.dropTable(name);
+      }
+    }
+  }
+
+  @Test
   void examplesOfGuideReturnTheirRows() throws IOException, SQLException {
     Table table = createTable("parcels");
     commitRows(table, List.of(1, "CREATED", "4.50"), List.of(2, "CREATED", "7.00"));

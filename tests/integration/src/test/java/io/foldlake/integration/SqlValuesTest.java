@@ -652,11 +652,12 @@ class SqlValuesTest {
   }
 
   @Test
-  void keepsDigitsOfStringColumnThatIsComparedWithNumber() throws SQLException {
+  void refusesStringColumnThatIsComparedWithNumber() throws SQLException {
     createTable("codes", List.of(Field.nullable("code", new ArrowType.Utf8())), List.of("1.5"));
-    assertThat(runQuery("FROM codes WHERE code = 2")).isEmpty();
-    assertThat(runQuery("FROM codes WHERE code = 1.5")).hasSize(1);
-    String aggregate = "SELECT count(*) FROM codes WHERE code = 2";
+    assertThatThrownBy(() -> runQuery("SELECT count(*) FROM codes WHERE code = 2"))
+        .hasStackTraceContaining("string column=code would be implicitly cast to type=INTEGER");
+    assertThat(runQuery("FROM codes WHERE code::DOUBLE = 1.5")).hasSize(1);
+    String aggregate = "SELECT count(*) FROM codes WHERE code::DOUBLE = 2";
     assertThat(runQuery(aggregate)).isEqualTo(runQuery("SELECT 0::BIGINT"));
     assertThat(runQuery("EXPLAIN " + aggregate).toString()).containsIgnoringCase("on_owners");
   }

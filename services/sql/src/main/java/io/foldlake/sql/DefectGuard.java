@@ -1,0 +1,148 @@
+package io.foldlake.sql;
+
+import static io.foldlake.sql.SyntaxTrees.containsNode;
+import static io.foldlake.sql.SyntaxTrees.getFunctionName;
+import static io.foldlake.sql.SyntaxTrees.hasClass;
+import static io.foldlake.sql.SyntaxTrees.hasType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.FoldlakeException;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Refuses the constructs for which DuckDB returns wrong rows under every setting. DefectGuardTest
+ * fails for a construct once the bundled DuckDB evaluates it correctly.
+ */
+final class DefectGuard {
+  /** A statement has the defect if each of {@code conditions} holds for a node of its tree. */
+  private record Defect(String construct, String remedy, List<Predicate<JsonNode>> conditions) {}
+
+  private static final List<Defect> DEFECTS =
+      List.of(
+          new Defect(
+              "a call of date_trunc or a time function in catalog=system",
+              "omit the catalog",
+              List.of(DefectGuard::bypassesMacro)),
+          new Defect(
+              "an inequality with ANY or ALL in a statement with COLLATE",
+              "use EXISTS",
+              List.of(DefectGuard::isQuantifiedInequality, node -> hasClass(node, "COLLATE"))),
+          new Defect(
+              "GROUP BY with both the position and the alias of one column",
+              "use only one of them",
+              List.of(DefectGuard::groupsByPositionAndAlias)),
+          new Defect(
+              "a repeated empty grouping set",
+              "use UNION ALL",
+              List.of(node ->
+                  node.path("group_sets").valueStream().filter(JsonNode::isEmpty).count() > 1)),
+          new Defect(
+              "ORDER BY in the arguments of rank or percent_rank, or of lead or lag with IGNORE NULLS",
+              "move it to the OVER clause",
+              List.of(DefectGuard::hasDefectiveArgumentOrder)),
+          new Defect(
+              "arg_min_nulls_last or arg_max_nulls_last",
+              "use first(value ORDER BY key NULLS LAST)",
+              List.of(node -> isCallOf(node, "arg_min_nulls_last", "arg_max_nulls_last"))),
+          new Defect(
+              "LIMIT over a set operation in the recursive term of WITH RECURSIVE",
+              "use QUALIFY row_number() OVER (ORDER BY ...) <= n",
+              List.of(DefectGuard::limitsRecursiveUnion)),
+          new Defect(
+              "COLUMNS with a lambda over a FULL JOIN with USING or NATURAL",
+              "list the columns, or move the join to a subquery",
+              List.of(DefectGuard::filtersColumnsOfFullJoin)));
+
+  private DefectGuard() {}
+
+  /** Throws INVALID_ARGUMENT if the syntax tree has such a construct. */
+  static void checkSyntax(JsonNode tree) {
+    for (Defect defect : DEFECTS) {
+      if (defect.conditions().stream().allMatch(condition -> containsNode(tree, condition))) {
+        throw createError(defect.construct(), defect.remedy());
+      }
+    }
+  }
+
+  /** Throws INVALID_ARGUMENT for a cast in a {@link BoundPlan} that ignores the time zone. */
+  static void checkZonedCast(JsonNode node) {
+    if (node.path("function_data").path("is_default_cast").asBoolean()
+        && hasTimeZone(node)
+        && !hasTimeZone(node.path("children").path(0))
+        && !Execution.getCurrentExecution().isUtc()) {
+      throw createError(
+          "a TIMESTAMPTZ with IN, ANY or ALL on a subquery of local times or dates, outside UTC,",
+          "cast the subquery's column to TIMESTAMPTZ");
+    }
+  }
+
+  private static boolean hasTimeZone(JsonNode expression) {
+    return BoundPlan.getType(expression).toString().matches(".*(WITH TIME ZONE|TZ_NS)\".*");
+  }
+
+  private static FoldlakeException createError(String construct, String remedy) {
+    return FoldlakeException.invalidArgument(
+        "%s is not supported, because DuckDB can return wrong rows for it; %s", construct, remedy);
+  }
+
+  private static boolean isCallOf(JsonNode node, String... functionNames) {
+    return List.of(functionNames).contains(getFunctionName(node));
+  }
+
+  private static boolean bypassesMacro(JsonNode node) {
+    String name = getFunctionName(node);
+    return (DateTruncMacros.NAMES.contains(name) || QueryTime.hasMacro(name))
+        && SchemaNames.foldPath(node.at("/qualified_name/path")).contains("system");
+  }
+
+  private static boolean isQuantifiedInequality(JsonNode node) {
+    return node.path("subquery_type").asText().equals("ANY")
+        && node.path("comparison_type").asText().contains("THAN");
+  }
+
+  private static boolean hasJoin(JsonNode source, Predicate<JsonNode> condition) {
+    return hasType(source, "JOIN")
+        && (condition.test(source)
+            || hasJoin(source.path("left"), condition)
+            || hasJoin(source.path("right"), condition));
+  }
+
+  private static boolean groupsByPositionAndAlias(JsonNode select) {
+    JsonNode terms = select.path("group_expressions");
+    return terms
+        .valueStream()
+        .map(term -> select.path("select_list").path(SyntaxTrees.findSmallInteger(term) - 1))
+        .map(item -> List.of(SyntaxTrees.foldCase(item.path("alias").asText())))
+        .anyMatch(alias ->
+            terms
+                .valueStream()
+                .anyMatch(term -> SchemaNames.foldPath(term.path("column_names")).equals(alias)));
+  }
+
+  private static boolean hasDefectiveArgumentOrder(JsonNode node) {
+    return node.has("arg_orders")
+        && (isCallOf(node, "rank", "percent_rank")
+            || (isCallOf(node, "lead", "lag") && node.path("ignore_nulls").asBoolean()));
+  }
+
+  private static boolean limitsRecursiveUnion(JsonNode node) {
+    return hasType(node, "RECURSIVE_CTE_NODE")
+        && containsNode(
+            node.path("right"),
+            query ->
+                hasType(query.at("/modifiers/0"), "LIMIT_MODIFIER")
+                    && containsNode(query, child -> hasType(child, "SET_OPERATION_NODE")));
+  }
+
+  private static boolean filtersColumnsOfFullJoin(JsonNode select) {
+    return hasJoin(
+            select.path("from_table"),
+            join -> join.path("join_type").asText().equals("FULL") && !join.has("condition"))
+        && containsNode(
+            select.path("select_list"),
+            node ->
+                hasClass(node, "STAR")
+                    && containsNode(node.path("expr"), child -> hasClass(child, "LAMBDA")));
+  }
+}

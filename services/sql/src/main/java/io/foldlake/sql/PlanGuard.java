@@ -1,0 +1,53 @@
+package io.foldlake.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.List;
+
+/**
+ * Checks a statement's {@link BoundPlan} before it runs, and selects its join algorithms. A
+ * statement whose plan cannot be read is refused.
+ */
+final class PlanGuard {
+  private boolean hasStringCast;
+  private boolean allowsRangeJoins = true;
+
+  private PlanGuard() {}
+
+  /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
+  static void admitPlan(Session session, String statement, List<QueryParameter> parameters) {
+    List<String> probe =
+        PlanProbes.createProbe(session, StatementGuard.removeExplain(statement), parameters);
+    var guard = new PlanGuard();
+    try {
+      BoundPlan.visitObjects(session, String.join("", probe), guard::inspectNode);
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        // If the statement itself is invalid, this throws an error that quotes the user's text.
+        session.executeQuery(statement, parameters).close();
+      }
+      throw e;
+    }
+    if (guard.hasStringCast) {
+      // A plan does not tell which casts are explicit.
+      BoundPlan.visitObjects(
+          session,
+          PlanProbes.hideExplicitCasts(probe),
+          node -> {
+            ImplicitCasts.refuseStringCast(node);
+            ImplicitCasts.refuseMixedSetOperation(node);
+          });
+    }
+    if (!guard.allowsRangeJoins) {
+      OptimizerSettings.disableRangeJoins(session);
+    }
+  }
+
+  private void inspectNode(JsonNode node) {
+    ImplicitCasts.refuseRoundedConstants(node);
+    DefectGuard.checkZonedCast(node);
+    hasStringCast |= ImplicitCasts.isStringCast(node) || ImplicitCasts.isMixedSetOperation(node);
+    allowsRangeJoins &= OptimizerSettings.allowsRangeJoin(node);
+  }
+}
