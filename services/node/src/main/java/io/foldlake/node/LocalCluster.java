@@ -60,15 +60,14 @@ public final class LocalCluster implements AutoCloseable {
       configs.add(
           NodeConfig.parseArguments(
               Stream.concat(
-                      sharedArguments.stream(),
+                      Stream.concat(Stream.of("--memory=1g"), sharedArguments.stream()),
                       Stream.of(
                           "--id=" + nodeId,
                           "--data-dir=" + dataDirectory.resolve(nodeId),
                           "--port=" + port,
                           "--coordinators=" + coordinators,
                           "--failure-domain=" + nodeId,
-                          "--replicas=" + Math.min(3, nodeCount),
-                          "--memory=1g"))
+                          "--replicas=" + Math.min(3, nodeCount)))
                   .toList()));
     }
   }

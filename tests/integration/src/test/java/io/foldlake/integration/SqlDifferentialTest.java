@@ -1,0 +1,159 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.TableWriter;
+import io.foldlake.node.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.Types.MinorType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares a cluster's results for generated queries with PostgreSQL's. Each seed is one query. */
+@Timeout(3600)
+@EnabledIfSystemProperty(named = "postgresProgramDirectory", matches = ".+")
+class SqlDifferentialTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 600);
+  private static final Map<String, Integer> ROW_COUNTS =
+      Map.of("t_empty", 0, "t_small", 40, "t_medium", 3000, "t_other", 2200, "t_large", 100_000);
+  private static final List<String> LABELS = List.of("", "b", "ab", "a label of over twelve bytes");
+  private static final String POSTGRES_SETTINGS =
+      "\\pset null null\n\\pset fieldsep ', '\nSET jit = off; SET work_mem = '128MB';\n";
+
+  @Test
+  void matchesPostgresOnGeneratedQueries(
+      @TempDir Path clusterDirectory, @TempDir Path postgresDirectory)
+      throws IOException, SQLException {
+    Path programDirectory = Path.of(System.getProperty("postgresProgramDirectory"));
+    // This memory gives each query four threads.
+    try (var cluster = LocalCluster.startCluster(clusterDirectory, 3, "--memory=4g");
+        var postgres = new PostgresServer(programDirectory, postgresDirectory);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
+        Connection connection =
+            DriverManager.getConnection(SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()))) {
+      for (var table : ROW_COUNTS.entrySet()) {
+        loadTable(client, postgres, table.getKey(), table.getValue());
+      }
+      compareQueries(connection, postgres);
+    }
+  }
+
+  private static void compareQueries(Connection connection, PostgresServer postgres)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    int nonEmptyCount = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      SqlQueryGenerator.Sql query = new SqlQueryGenerator(seed).generateQuery();
+      String[] expectedRows =
+          postgres
+              .runScript(POSTGRES_SETTINGS + query.postgres())
+              .lines()
+              .sorted()
+              .toArray(String[]::new);
+      String[] actualRows = readSortedRows(connection, query.duckDb());
+      int rowIndex = Arrays.mismatch(expectedRows, actualRows);
+      if (rowIndex >= 0) {
+        failures.add(
+            "%nseed=%d expected=%s actual=%s query=%s"
+                .formatted(
+                    seed,
+                    describeRow(expectedRows, rowIndex),
+                    describeRow(actualRows, rowIndex),
+                    query.duckDb()));
+      }
+      if (Arrays.stream(expectedRows).anyMatch(row -> !row.startsWith("0, "))) {
+        nonEmptyCount++;
+      }
+    }
+    assertThat(failures).isEmpty();
+    assertThat(nonEmptyCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
+  }
+
+  private static String[] readSortedRows(Connection connection, String query) {
+    try {
+      return SqlTest.runQuery(connection, query).stream().sorted().toArray(String[]::new);
+    } catch (SQLException e) {
+      return new String[] {e.toString().replace(query, "")};
+    }
+  }
+
+  private static String describeRow(String[] rows, int index) {
+    return "(%s) of row_count=%d".formatted(index < rows.length ? rows[index] : "", rows.length);
+  }
+
+  /** Commits other values for some keys first, so that scans merge two runs. */
+  private static void loadTable(
+      FoldlakeClient client, PostgresServer postgres, String name, int rowCount)
+      throws IOException {
+    var schema =
+        new Schema(
+            SqlQueryGenerator.COLUMNS.stream()
+                .map(column ->
+                    Field.nullable(
+                        column,
+                        (column.equals("label") ? MinorType.VARCHAR : MinorType.BIGINT).getType()))
+                .toList());
+    List<List<?>> rows = generateRows(rowCount);
+    try (TableWriter writer =
+        client.createTable(name, schema, List.of("id"), 6, Map.of()).openWriter()) {
+      for (List<List<?>> commit : List.of(generateRows(rowCount / 10), rows)) {
+        try (VectorSchemaRoot batch =
+            ArrowValues.createBatch(schema, commit, client.getAllocator())) {
+          writer.commitRows(batch);
+        }
+      }
+    }
+    postgres.runScript(
+        """
+        CREATE TABLE %1$s (id BIGINT PRIMARY KEY, k BIGINT, low BIGINT, high BIGINT, kind BIGINT, label TEXT, amount BIGINT);
+        COPY %1$s FROM STDIN (NULL 'null');
+        %2$s\\.
+        CREATE INDEX ON %1$s (k);
+        ANALYZE %1$s;
+        """
+            .formatted(
+                name,
+                rows.stream()
+                    .map(row ->
+                        row.stream()
+                            .map(String::valueOf)
+                            .collect(Collectors.joining("\t", "", "\n")))
+                    .collect(Collectors.joining())));
+  }
+
+  private static List<List<?>> generateRows(int rowCount) {
+    var random = new Random(rowCount);
+    return IntStream.range(0, rowCount)
+        .<List<?>>mapToObj(id -> {
+          int low = random.nextInt(2 * rowCount);
+          return Arrays.<Object>asList(
+              id,
+              random.nextInt(20) == 0 ? null : random.nextInt(rowCount / 2),
+              random.nextInt(20) == 0 ? null : low,
+              random.nextInt(20) == 0 ? null : low + random.nextInt(5),
+              random.nextInt(8) == 0 ? null : random.nextInt(9),
+              random.nextInt(8) == 0 ? null : LABELS.get(random.nextInt(LABELS.size())),
+              random.nextInt(3) == 0 ? null : random.nextInt(-5, 30));
+        })
+        .toList();
+  }
+}
