@@ -146,18 +146,26 @@ def test_reads_files_of_earlier_schemas(client, engine):
 
 
 def test_masks_compacted_slices_of_a_shared_file(cluster, client, engine):
-    table = create_table(client, bucket_count=8)
+    table = create_table(client, bucket_count=8, options={"max_sorted_runs": "4"})
     table.upsert_rows({"id": range(80), "value": ["first"] * 80})
-    # Only the bucket of this key has anything to merge, so the first file stays for the others.
-    table.upsert_rows({"id": [0], "value": ["second"]})
-    run_maintenance(table, "compact")
+    updated_keys = table.scan_rows(buckets=[0]).to_arrow()["id"].to_pylist()
+    catalog = open_catalog(cluster)
 
-    loaded = open_catalog(cluster).load_table(("main", table.name))
-    assert int(loaded.current_snapshot().summary["total-position-deletes"]) > 1
+    def has_replaced_slice():
+        summary = catalog.load_table(("main", table.name)).current_snapshot().summary
+        stored_row_count = table.describe_table()["stored_row_count"]
+        is_current = summary == catalog.load_table(("main", table.name)).current_snapshot().summary
+        return is_current and int(summary["total-records"]) > stored_row_count
+
+    # Only one bucket has anything to merge, so the first file stays for the others.
+    while not has_replaced_slice():
+        commit = table.upsert_rows({"id": updated_keys, "value": ["second"] * len(updated_keys)})
+        assert commit.snapshot_id < 200
 
     _, rows = engine.read_table(table.name, table.schema)
 
-    assert rows.sort_by("id").to_pydict() == {"id": list(range(80)), "value": ["second"] + ["first"] * 79}
+    expected_values = ["second" if key in updated_keys else "first" for key in range(80)]
+    assert rows.sort_by("id").to_pydict() == {"id": list(range(80)), "value": expected_values}
 
 
 def create_generators(generator, engine):

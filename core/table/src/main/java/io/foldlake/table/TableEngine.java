@@ -46,6 +46,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -249,15 +250,23 @@ public final class TableEngine {
    *
    * @param needsFullMerge whether to merge a bucket into one run without deleted rows. A bucket
    *     that is busy is skipped, so the caller repeats the request until the merge is published
+   * @param vacatedFileIds the data files whose slices to move to new files; repeated likewise
    */
   public List<CompactionTask> planCompactions(
       TableDefinition definition,
       List<BucketState> buckets,
       long epoch,
       long orphanFloor,
-      IntPredicate needsFullMerge) {
+      IntPredicate needsFullMerge,
+      Set<Long> vacatedFileIds) {
     return compactionManager
-        .planCompactions(internDefinition(definition), buckets, epoch, orphanFloor, needsFullMerge)
+        .planCompactions(
+            internDefinition(definition),
+            buckets,
+            epoch,
+            orphanFloor,
+            needsFullMerge,
+            vacatedFileIds)
         .stream()
         .<CompactionTask>map(BatchTask::new)
         .toList();

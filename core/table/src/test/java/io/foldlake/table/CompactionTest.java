@@ -17,6 +17,7 @@ import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -250,7 +251,8 @@ final class CompactionTest {
     table.planCompactions(engine, false).forEach(CompactionTask::runTask);
     assertThat(engine.hasFinishedCompactions()).isTrue();
     List<CompactionTask> tasks =
-        engine.planCompactions(table.definition, table.getHead().buckets(), 1, 1, _ -> false);
+        engine.planCompactions(
+            table.definition, table.getHead().buckets(), 1, 1, _ -> false, Set.of());
     assertThat(engine.hasFinishedCompactions()).isFalse();
     tasks.forEach(CompactionTask::runTask);
     assertThat(
@@ -266,7 +268,7 @@ final class CompactionTest {
                 .file()
                 .epoch())
         .isEqualTo(1);
-    engine.planCompactions(table.definition, List.of(), 1, 1, _ -> false);
+    engine.planCompactions(table.definition, List.of(), 1, 1, _ -> false, Set.of());
     assertThat(engine.hasPendingCompactions()).isFalse();
   }
 

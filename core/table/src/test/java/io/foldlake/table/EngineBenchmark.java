@@ -164,7 +164,8 @@ public final class EngineBenchmark {
           });
     }
     tasks =
-        measureStage("plan", () -> engine.planCompactions(definition, buckets, 0, 0, _ -> false));
+        measureStage(
+            "plan", () -> engine.planCompactions(definition, buckets, 0, 0, _ -> false, Set.of()));
     for (BucketState bucket : buckets) {
       runCountSum += bucket.runs().size();
       maxRunCount = Math.max(maxRunCount, bucket.runs().size());

@@ -360,7 +360,7 @@ final class ModelTable {
   }
 
   List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
-    return engine.planCompactions(definition, getHead().buckets(), epoch, 0, _ -> isFull);
+    return engine.planCompactions(definition, getHead().buckets(), epoch, 0, _ -> isFull, Set.of());
   }
 
   /** Plans, runs and installs compactions until none is left. */

@@ -3,7 +3,6 @@ package io.foldlake.table.compaction;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
@@ -76,18 +75,20 @@ final class BucketPlanner {
 
   /**
    * Keeps the run count within its bound. A large merge needs {@code allowsLarge}, unless commits
-   * are delayed.
+   * are delayed. While the bucket {@code needsFullMerge}, these merges can complete that request,
+   * so they keep no slice with a deleted row.
    */
-  void planMerges(boolean allowsLarge) {
+  void planMerges(boolean allowsLarge, boolean needsFullMerge) {
     if (isMergeDue()) {
-      planConcatenations();
+      planConcatenations(needsFullMerge);
     }
+    double maxDeadFraction = needsFullMerge ? 0 : MAX_DEAD_FRACTION;
     boolean isUrgent = policy.isUrgent(runBytes.length);
     if (isUrgent || !allowsLarge) {
-      planMerge(limits.getSmallMergeBytes());
+      planMerge(limits.getSmallMergeBytes(), maxDeadFraction);
     }
     if (isUrgent || allowsLarge) {
-      planMerge(Long.MAX_VALUE);
+      planMerge(Long.MAX_VALUE, maxDeadFraction);
     }
   }
 
@@ -99,7 +100,7 @@ final class BucketPlanner {
    * Joins runs of large slices with ascending keys, as a bulk load leaves them, without copying. A
    * merge chosen by size would include a young run that overlaps them all, and rewrite them.
    */
-  private void planConcatenations() {
+  private void planConcatenations(boolean needsFullMerge) {
     for (int from = 0; from < runBytes.length; ) {
       int to = from + 1;
       while (to < runBytes.length
@@ -109,7 +110,12 @@ final class BucketPlanner {
         to++;
       }
       if (to - from >= 2) {
-        addPlan(from, to, (slice, deletedRowCount) -> false, 0);
+        addPlan(
+            from,
+            to,
+            (slice, deletedRowCount) ->
+                needsFullMerge && countReclaimableRows(slice, deletedRowCount) > 0,
+            0);
       }
       from = to;
     }
@@ -127,7 +133,7 @@ final class BucketPlanner {
     return lastKey.compareTo(state.runs().get(runIndex + 1).slices().getFirst().firstKey()) < 0;
   }
 
-  private void planMerge(long maxBytes) {
+  private void planMerge(long maxBytes, double maxDeadFraction) {
     if (!isMergeDue()) {
       return;
     }
@@ -141,7 +147,7 @@ final class BucketPlanner {
           (slice, deletedRowCount) ->
               slice.decodedBytes() < reusableBytes
                   || countReclaimableRows(slice, deletedRowCount)
-                      > MAX_DEAD_FRACTION * slice.rowCount(),
+                      > maxDeadFraction * slice.rowCount(),
           range.sizeBytes());
     }
   }
@@ -224,12 +230,12 @@ final class BucketPlanner {
         && (double) totalBytes * deadCount / totalCount >= limits.getReclaimableBytes();
   }
 
-  /** Moves the slices out of {@code sparseFiles}. */
-  void planRelocations(Set<ObjectRef> sparseFiles) {
-    for (int runIndex = 0; runIndex < runBytes.length && !sparseFiles.isEmpty(); runIndex++) {
+  /** Moves the slices out of the files {@code fileIds}. */
+  void planRelocations(Set<Long> fileIds) {
+    for (int runIndex = 0; runIndex < runBytes.length && !fileIds.isEmpty(); runIndex++) {
       List<Slice> slices =
           state.runs().get(runIndex).slices().stream()
-              .filter(slice -> sparseFiles.contains(slice.file()))
+              .filter(slice -> fileIds.contains(slice.file().id()))
               .toList();
       if (!isBusy[runIndex] && !slices.isEmpty()) {
         planRewrite(runIndex, slices);

@@ -5,7 +5,6 @@ import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
@@ -67,14 +66,16 @@ public final class CompactionManager {
       List<BucketState> buckets,
       long epoch,
       long orphanFloor,
-      IntPredicate needsFullMerge) {
+      IntPredicate needsFullMerge,
+      Set<Long> vacatedFileIds) {
     planningLock.lock();
     try {
       SortedMap<Integer, BucketState> states = new TreeMap<>();
       buckets.forEach(state -> states.put(state.bucket(), state));
       forgetObsoleteCompactions(states, orphanFloor);
       List<Compaction> planned =
-          planBuckets(definition, List.copyOf(states.values()), epoch, needsFullMerge);
+          planBuckets(
+              definition, List.copyOf(states.values()), epoch, needsFullMerge, vacatedFileIds);
       pendingCompactions = Stream.concat(pendingCompactions.stream(), planned.stream()).toList();
       hasDeferredReleases = !deferredReleases.isEmpty();
 
@@ -165,14 +166,15 @@ public final class CompactionManager {
       TableDefinition definition,
       List<BucketState> states,
       long epoch,
-      IntPredicate needsFullMerge) {
+      IntPredicate needsFullMerge,
+      Set<Long> vacatedFileIds) {
     SizeLimits limits = store.getLimits();
     MergePolicy policy = new MergePolicy(definition.options().maxSortedRuns());
     Map<Integer, List<Compaction>> pendingByBucket =
         pendingCompactions.stream().collect(Collectors.groupingBy(Compaction::getBucket));
-    Set<ObjectRef> sparseFiles =
+    Set<Long> sparseFileIds =
         planCount++ % SPARSE_FILE_INTERVAL == 0
-            ? SparseFiles.findSparseFiles(states, limits)
+            ? SparseFiles.findSparseFileIds(states, limits)
             : Collections.emptySet();
     long largeCount =
         pendingCompactions.stream().filter(compaction -> !compaction.isSmall()).count();
@@ -192,8 +194,11 @@ public final class CompactionManager {
               policy);
       hasWaitingFullMerge |=
           needsFullMerge.test(state.bucket()) && !planner.planFullMerge(allowsLarge);
-      planner.planMerges(allowsLarge);
-      planner.planRelocations(sparseFiles);
+      planner.planMerges(allowsLarge, needsFullMerge.test(state.bucket()));
+      if (largeCount < MAX_PENDING_LARGE_COUNT) {
+        planner.planRelocations(vacatedFileIds);
+      }
+      planner.planRelocations(sparseFileIds);
       try {
         planner.planReclamation(positionStore, allowsLarge);
       } catch (FoldlakeException e) {

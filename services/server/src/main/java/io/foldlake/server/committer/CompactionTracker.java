@@ -53,7 +53,7 @@ final class CompactionTracker {
       TableState state,
       Snapshot head,
       SortedMap<String, BitSet> bucketsByOwner,
-      BitSet fullMergeBuckets) {
+      FullCompaction.RemainingWork requestedWork) {
     long nowNanos = context.scheduler().getNanoTime();
     SortedMap<String, OwnerProtocol.AssignRequest> requests = new TreeMap<>();
     synchronized (this) {
@@ -72,7 +72,8 @@ final class CompactionTracker {
                 buckets,
                 state.collectionEpoch(),
                 state.orphanFloor(),
-                fullMergeBuckets.toLongArray());
+                requestedWork.buckets().toLongArray(),
+                requestedWork.fileIds().stream().mapToLong(Long::longValue).toArray());
         if (owner.lastRequest != null
             && hasSameInputs(owner.lastRequest, request)
             && nowNanos - owner.nextRequestNanos < 0) {
@@ -105,7 +106,8 @@ final class CompactionTracker {
     return Arrays.equals(first.buckets().buckets(), second.buckets().buckets())
         && Arrays.equals(first.buckets().versions(), second.buckets().versions())
         && first.orphanFloor() == second.orphanFloor()
-        && Arrays.equals(first.fullMergeBuckets(), second.fullMergeBuckets());
+        && Arrays.equals(first.fullMergeBuckets(), second.fullMergeBuckets())
+        && Arrays.equals(first.vacatedFileIds(), second.vacatedFileIds());
   }
 
   private void recordResponse(String nodeId, OwnerProtocol.@Nullable AssignResponse response) {

@@ -1,58 +1,82 @@
 package io.foldlake.server.committer;
 
 import io.foldlake.rpc.Empty;
+import io.foldlake.table.compaction.SparseFiles;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
-import io.foldlake.table.metadata.SortedRun;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A request to merge what each bucket holds now into one run. Only the committer's task updates it.
+ * A request to merge what each bucket holds now into one run, after which no file of the head has a
+ * row that was deleted or superseded before the request. Only the committer's task updates it.
+ *
+ * <p>A merged slice stays in its file while other buckets use that file. So once every bucket is
+ * merged, the live slices of such files are moved to new ones.
  */
 final class FullCompaction {
+  /** What the requests wait for: the buckets to merge, and the ids of the files to vacate. */
+  record RemainingWork(BitSet buckets, SortedSet<Long> fileIds) {}
+
   private final Snapshot start;
   private final CompletableFuture<Empty> completion;
-  private final BitSet remainingBuckets = new BitSet();
-  private final BitSet writtenBuckets = new BitSet();
+  private final SortedMap<Integer, StartRuns> remainingBuckets = new TreeMap<>();
+  private final Set<Long> remainingFileIds = new HashSet<>();
 
   FullCompaction(Snapshot start, CompletableFuture<Empty> completion) {
     this.start = start;
     this.completion = completion;
-    remainingBuckets.set(0, start.getBuckets().size());
+    start.getBuckets().forEach(state -> remainingBuckets.put(state.bucket(), new StartRuns(state)));
   }
 
-  /** Returns the buckets that any of {@code requests} still waits for. */
-  static BitSet collectRemainingBuckets(List<FullCompaction> requests) {
-    BitSet buckets = new BitSet();
-    requests.forEach(request -> buckets.or(request.remainingBuckets));
-    return buckets;
+  static RemainingWork collectRemainingWork(List<FullCompaction> requests) {
+    RemainingWork work = new RemainingWork(new BitSet(), new TreeSet<>());
+    for (FullCompaction request : requests) {
+      request.remainingBuckets.keySet().forEach(work.buckets()::set);
+      work.fileIds().addAll(request.remainingFileIds);
+    }
+    return work;
   }
 
   void recordCommits(BitSet buckets) {
-    writtenBuckets.or(buckets);
-  }
-
-  /** Completes the request, and returns true, once every bucket has been compacted. */
-  boolean completeIfDone(Snapshot head) {
-    for (int bucket : remainingBuckets.stream().toArray()) {
-      BucketState state = head.getBuckets().get(bucket);
-      // A bucket that takes commits may never have a single run, so it is enough that its earlier
-      // runs are gone.
-      if ((state.isFullyMerged(start.getDefinition())
-              || (writtenBuckets.get(bucket)
-                  && Collections.disjoint(
-                      listRunIds(state), listRunIds(start.getBuckets().get(bucket)))))
-          && !state.hasOutdatedSlices(start.getDefinition())) {
-        remainingBuckets.clear(bucket);
+    remainingBuckets.forEach((bucket, runs) -> {
+      if (buckets.get(bucket)) {
+        runs.recordCommit();
       }
-    }
-    return remainingBuckets.isEmpty() && completion.complete(new Empty());
+    });
   }
 
-  private static List<Long> listRunIds(BucketState state) {
-    return state.runs().stream().map(SortedRun::runId).toList();
+  /** Completes the request, and returns true, once no work remains. */
+  boolean completeIfDone(Snapshot head) {
+    boolean wasMerging = !remainingBuckets.isEmpty();
+    remainingBuckets.forEach((bucket, runs) -> runs.followState(head.getBuckets().get(bucket)));
+    remainingBuckets
+        .entrySet()
+        .removeIf(entry -> isCompacted(head.getBuckets().get(entry.getKey()), entry.getValue()));
+    if (!remainingBuckets.isEmpty()) {
+      return false;
+    }
+    Set<Long> partlyLiveFileIds = SparseFiles.findPartlyLiveFileIds(head.getBuckets());
+    if (wasMerging) {
+      // Younger runs are of later commits, which leave partly live files without end.
+      head.getBuckets().stream()
+          .flatMap(state -> state.runs().stream().limit(1))
+          .flatMap(run -> run.slices().stream())
+          .forEach(slice -> remainingFileIds.add(slice.file().id()));
+    }
+    remainingFileIds.retainAll(partlyLiveFileIds);
+    return remainingFileIds.isEmpty() && completion.complete(new Empty());
+  }
+
+  private boolean isCompacted(BucketState state, StartRuns runs) {
+    return (state.isFullyMerged(start.getDefinition()) || runs.isMergedBesideCommits())
+        && !state.hasOutdatedSlices(start.getDefinition());
   }
 }

@@ -79,7 +79,7 @@ final class PreparePipeline {
         term.getLatestState(),
         head,
         assignment.getBucketsByOwner(),
-        FullCompaction.collectRemainingBuckets(fullCompactions));
+        FullCompaction.collectRemainingWork(fullCompactions));
   }
 
   /** Returns the time until finished compactions get a snapshot, or {@code Long.MAX_VALUE}. */

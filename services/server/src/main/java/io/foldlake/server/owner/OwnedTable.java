@@ -20,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,7 +146,8 @@ final class OwnedTable {
                 states,
                 request.epoch(),
                 request.orphanFloor(),
-                BitSet.valueOf(request.fullMergeBuckets())::get)) {
+                BitSet.valueOf(request.fullMergeBuckets())::get,
+                Arrays.stream(request.vacatedFileIds()).boxed().collect(Collectors.toSet()))) {
       synchronized (runningEpochs) {
         runningEpochs.add(request.epoch());
       }

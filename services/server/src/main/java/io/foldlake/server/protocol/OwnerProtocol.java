@@ -121,6 +121,7 @@ public final class OwnerProtocol {
    *
    * @param requestNumber orders the requests of one term
    * @param fullMergeBuckets the bit set of the buckets that a requested compaction still waits for
+   * @param vacatedFileIds the data files whose slices it moves to new files
    */
   public record AssignRequest(
       String tableId,
@@ -130,7 +131,8 @@ public final class OwnerProtocol {
       BucketVersions buckets,
       long epoch,
       long orphanFloor,
-      long[] fullMergeBuckets) {}
+      long[] fullMergeBuckets,
+      long[] vacatedFileIds) {}
 
   /**
    * The state of the owner's compactions; {@code minimumEpoch} is the least epoch of those that
