@@ -92,20 +92,31 @@ print(table.name in client.list_tables())
     assert output == ["interrupted None", "False"]
 
 
-@pytest.mark.parametrize(
-    ("rows", "is_duplicate", "expected_total"), [("ROWS", True, 1), ("ROWS * 2", False, 3)]
-)
-def test_advances_a_writer_whose_interrupted_commit_is_published(
-    run_program, totals, rows, is_duplicate, expected_total
-):
-    output = run_program(f"""
+def test_advances_a_writer_whose_interrupted_commit_is_published(run_program, totals):
+    output = run_program("""
 writer = table.open_writer("job")
 with expect_interrupt():
     writer.upsert_rows(ROWS)
-print(writer.next_sequence, writer.upsert_rows({rows}).is_duplicate, writer.upsert_rows(ROWS).is_duplicate)
+print(writer.next_sequence, writer.upsert_rows(ROWS * 2).is_duplicate, writer.upsert_rows(ROWS).is_duplicate)
 """)
-    assert output == ["interrupted None", f"2 {is_duplicate} False"]
-    assert totals.get_row(1)["total"] == expected_total + 1
+    assert output == ["interrupted None", "2 False False"]
+    assert totals.get_row(1)["total"] == 4
+
+
+def test_refuses_the_rows_of_an_interrupted_commit_without_a_source_position(run_program, totals):
+    output = run_program("""
+writer = table.open_writer("job")
+with expect_interrupt():
+    writer.upsert_rows(ROWS)
+for _ in range(2):
+    try:
+        writer.upsert_rows(ROWS)
+    except foldlake.InvalidArgumentError as error:
+        print("resume_writer" in error.detail, table.get_row(1)["total"])
+print(table.resume_writer("job").upsert_rows(ROWS).is_duplicate)
+""")
+    assert output == ["interrupted None", "True 1", "True 1", "False"]
+    assert totals.get_row(1)["total"] == 2
 
 
 @pytest.mark.parametrize(

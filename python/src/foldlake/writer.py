@@ -64,8 +64,9 @@ class Writer:
     outcome; other rows get `SequenceError` if the first ones were published.
 
     After an exception such as KeyboardInterrupt, `next_sequence` and `source_position` have advanced if the
-    commit was published. They are unchanged if its outcome is unknown, as after `CommitUnknownError`. In
-    both cases, a next commit with the same rows and source position is its repetition, and is applied once.
+    commit was published. A next commit with its rows and its source position is then a repetition, and is
+    applied once. Without a source position, equal rows can also be new, so they get `InvalidArgumentError`.
+    If the outcome is unknown, the writer is unchanged, as after `CommitUnknownError`.
 
     A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
     caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
@@ -143,6 +144,12 @@ class Writer:
             result = self._send_commit(rows, source_position, sequence, Mutation())
         except SequenceError:
             return None
+        if source_position is None:
+            raise InvalidArgumentError(
+                f"the rows equal those of the interrupted commit of writer_id={self.writer_id}, which is"
+                f" published with sequence={sequence} in snapshot_id={result.snapshot_id}; do not repeat it,"
+                " or call resume_writer or open_writer to commit the rows a second time"
+            )
         self._interrupted_commit = None
         return result
 
