@@ -49,6 +49,11 @@ class FlinkBillingExampleTest {
     }
   }
 
+  private static void copyDirectory(Path source, Path target) throws Exception {
+    assertThat(new ProcessBuilder("cp", "-R", source + "/.", target.toString()).start().waitFor())
+        .isZero();
+  }
+
   @Test
   void verifiesAfterKillAndReportsWrongRows() throws Exception {
     cluster
@@ -71,6 +76,9 @@ class FlinkBillingExampleTest {
     }
     cluster.commitRows("shipments", List.of(2, 10, BigDecimal.TWO), Arrays.asList(4, 30, null));
 
+    Path stateDirectory = directory.resolve("state");
+    Path outdatedCopy = directory.resolve("outdated");
+    copyDirectory(stateDirectory, outdatedCopy);
     checkVerification(0, "customer_count=2 difference_count=0");
     assertThat(cluster.scanRows("customer_charges"))
         .containsExactlyInAnyOrder(
@@ -78,6 +86,8 @@ class FlinkBillingExampleTest {
 
     cluster.commitRows(
         "customer_charges", List.of(10, 2, new BigDecimal("3.01")), Arrays.asList(40, null, null));
+    // The outdated checkpoint now has the latest file time.
+    copyDirectory(outdatedCopy, stateDirectory);
     checkVerification(1, "difference_count=2 first_customer_id=10");
   }
 }

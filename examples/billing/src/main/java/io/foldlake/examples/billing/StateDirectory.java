@@ -3,13 +3,17 @@ package io.foldlake.examples.billing;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +54,23 @@ final class StateDirectory implements AutoCloseable {
     try (Stream<Path> files = Files.walk(checkpointDirectory)) {
       return files
           .filter(file -> file.endsWith("_metadata"))
-          .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
+          .max(Comparator.comparingLong(StateDirectory::readCheckpointId))
           .map(Path::getParent)
           .orElse(null);
+    }
+  }
+
+  /** Ids increase across restores, whereas a copy or a clock change can reorder file times. */
+  private static long readCheckpointId(Path metadataFile) {
+    try (var input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(metadataFile)))) {
+      return Checkpoints.loadCheckpointMetadata(
+              input,
+              StateDirectory.class.getClassLoader(),
+              metadataFile.toAbsolutePath().toString())
+          .getCheckpointId();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Could not read the checkpoint id in file=" + metadataFile, e);
     }
   }
 
