@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.data.RowData;
@@ -25,6 +26,7 @@ public final class KeyLookupFunction extends AsyncLookupFunction {
   private final RowType rowType;
   private final RowType conditionType;
   private final @Nullable Long snapshotId;
+  private final String pinName = "flink-lookup-" + UUID.randomUUID();
 
   /** The getters of each compared column, in a lookup's values and in a row. */
   private final RowData.FieldGetter[] conditionGetters;
@@ -64,7 +66,7 @@ public final class KeyLookupFunction extends AsyncLookupFunction {
 
   @Override
   public void open(FunctionContext context) {
-    batcher = new LookupBatcher(table, primaryKey, conditionType, rowType, snapshotId);
+    batcher = new LookupBatcher(table, primaryKey, conditionType, rowType, snapshotId, pinName);
   }
 
   @Override

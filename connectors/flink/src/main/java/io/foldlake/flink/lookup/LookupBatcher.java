@@ -16,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.flink.table.data.RowData;
@@ -34,6 +35,7 @@ final class LookupBatcher {
 
   private final FoldlakeClient client;
   private final LookupSession session;
+  private final @Nullable SnapshotPin pin;
   private final BatchBuilder keys;
   private final RowReader rowReader;
   private final List<String> columns;
@@ -47,11 +49,13 @@ final class LookupBatcher {
       List<String> primaryKey,
       RowType keyRowType,
       RowType rowType,
-      @Nullable Long snapshotId) {
+      @Nullable Long snapshotId,
+      String pinName) {
     client = reference.connection().connectClient();
     columns = rowType.getFieldNames();
     try {
       Table table = reference.openTable(client);
+      pin = snapshotId == null ? null : new SnapshotPin(table, pinName, snapshotId);
       session =
           table.openLookupSessionAt(
               snapshotId == null ? null : table.createPosition(snapshotId), columns);
@@ -81,7 +85,14 @@ final class LookupBatcher {
         keys;
         session) {
       while (!isClosed) {
-        List<Request> batch = new ArrayList<>(List.of(requests.take()));
+        if (pin != null) {
+          pin.renewIfDue();
+        }
+        Request first = requests.poll(SnapshotPin.RENEWAL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        if (first == null) {
+          continue;
+        }
+        List<Request> batch = new ArrayList<>(List.of(first));
         requests.drainTo(batch, MAX_BATCH_KEY_COUNT - 1);
         try {
           serveBatch(batch);
