@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -79,30 +80,10 @@ class FlinkChangeOrderTest {
     }
   }
 
-  @Test
-  void keepsKeyThatMovesWithoutBeforeImages() throws Exception {
-    List.of("open_rows", "closed_rows", "all_rows")
-        .forEach(name -> createTable(name, "'bucket_count' = '2'"));
-    var statements = cluster.createEnvironment("streaming", settings).createStatementSet();
-    for (String source : List.of("open_rows", "closed_rows")) {
-      cluster.commitRows(source, List.of(1, 1));
-      statements.addInsertSql(
-          "INSERT INTO all_rows /*+ OPTIONS('sink.before-images' = 'false') */ SELECT * FROM "
-              + source
-              + " /*+ OPTIONS('scan.consumer' = 'job') */");
-    }
-    JobClient job = statements.execute().getJobClient().orElseThrow();
-    cluster.awaitConsumer(job, "closed_rows", "job");
-    cluster.awaitConsumer(job, "open_rows", "job");
-    cluster.client.openTable("open_rows").restoreTable(0);
-    cluster.awaitConsumer(job, "open_rows", "job");
-    cluster.stopWithSavepoint(job);
-    assertThat(cluster.scanRows("all_rows")).containsExactly(List.of(1, 1));
-  }
-
+  /** The remedies that the refusal of overlapping statements names. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsKeyThatMovesBetweenTwoStatements(boolean hasVersion) throws Exception {
+  void keepsKeyThatMovesBetweenUnionBranches(boolean hasVersion) throws Exception {
     String source = "moving_source_" + hasVersion;
     String target = "moving_target_" + hasVersion;
     createTable(source, "'bucket_count' = '2'");
@@ -113,12 +94,23 @@ class FlinkChangeOrderTest {
             : "'bucket_count' = '2'");
     commitRound(source, 0);
     Map<String, String> conditions = Map.of("low", "weight < 10", "high", "weight >= 10");
-    var statements = cluster.createEnvironment("streaming", settings).createStatementSet();
-    conditions.forEach((consumer, condition) ->
-        statements.addInsertSql(
-            "INSERT INTO %s SELECT * FROM %s /*+ OPTIONS('scan.consumer' = '%s') */ WHERE %s"
-                .formatted(target, source, consumer, condition)));
-    JobClient job = statements.execute().getJobClient().orElseThrow();
+    String union =
+        conditions.keySet().stream()
+            .map(consumer ->
+                "SELECT * FROM %s /*+ OPTIONS('scan.consumer' = '%s') */ WHERE %s"
+                    .formatted(source, consumer, conditions.get(consumer)))
+            .collect(Collectors.joining(" UNION ALL "));
+    String insert =
+        hasVersion
+            ? "INSERT INTO %s SELECT id, weight FROM (SELECT *, ROW_NUMBER() OVER"
+                + " (PARTITION BY id ORDER BY weight DESC) AS row_index FROM (%s)) WHERE row_index = 1"
+            : "INSERT INTO %s %s ON CONFLICT DO DEDUPLICATE";
+    JobClient job =
+        cluster
+            .createEnvironment("streaming", settings)
+            .executeSql(insert.formatted(target, union))
+            .getJobClient()
+            .orElseThrow();
     for (int round = 0; round < 3; round++) {
       commitRound(source, round);
       for (String consumer : conditions.keySet()) {

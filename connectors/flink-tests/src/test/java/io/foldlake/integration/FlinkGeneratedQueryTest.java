@@ -146,8 +146,7 @@ class FlinkGeneratedQueryTest {
       strings = {
         "'merge_rule' = 'last_write'",
         "'merge_rule' = 'version', " + VERSION_OPTION,
-        "'merge_rule' = 'partial_update'",
-        "'merge_rule' = 'partial_update', " + VERSION_OPTION
+        "'merge_rule' = 'partial_update'"
       })
   void writesBatchResultOfEachQuery(String options) throws Exception {
     assertBatchResults(generateQueries(options), options);

@@ -15,6 +15,8 @@ import org.apache.flink.table.factories.Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which plans the sink accepts, in SQL and as compiled plans. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -217,6 +219,74 @@ class FlinkPlanCheckTest {
     String json =
         compilePlan(UPSERT_INSERT + join).replace("sink.before-images", "sink.allow-replay");
     assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
+  }
+
+  @Test
+  void refusesCompiledPlanThatOmitsTheHintToOrderByVersion() {
+    tables.executeSql(
+        "CREATE TABLE %s_events (id BIGINT PRIMARY KEY NOT ENFORCED, price BIGINT)"
+                .formatted(tableName)
+            + " WITH ('merge_rule' = 'version', 'version_column' = 'price')");
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, price BIGINT) WITH ('connector' = 'test-upserts')");
+    tables.executeSql("CREATE TEMPORARY TABLE hinted LIKE " + tableName + "_events");
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE declared WITH ('sink.before-images' = 'false') LIKE "
+            + tableName
+            + "_events");
+    String json = compilePlan(UPSERT_INSERT.replace("offers", "hinted") + "SELECT * FROM upserts");
+    assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("has no before-images");
+    assertThat(translatePlan(compilePlan("INSERT INTO declared SELECT * FROM upserts")))
+        .contains("Foldlake(");
+  }
+
+  @Test
+  void refusesOuterJoinOfUpsertSourceWithoutBeforeImages() {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+            + " WITH ('connector' = 'test-upserts')");
+    String join = JOIN.formatted("LEFT").replace("offers", "upserts");
+    for (String sink : List.of(tableName, "offers")) {
+      assertRefused(UPSERT_INSERT.replace("offers", sink) + join, "needs before-images");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void refusesAggregateWithoutGroupByUnlessAllowed(String hasMiniBatches) {
+    tables
+        .getConfig()
+        .set("table.exec.mini-batch.enabled", hasMiniBatches)
+        .set("table.exec.mini-batch.allow-latency", "100 ms")
+        .set("table.exec.mini-batch.size", "1000")
+        .set("table.optimizer.distinct-agg.split.enabled", hasMiniBatches);
+    String insert = "INSERT INTO " + tableName + " %s SELECT %s" + CONFLICT_CLAUSE;
+    for (String query :
+        List.of(
+            "1, COUNT(*), SUM(price) FROM offers WHERE price > 10",
+            "1, COUNT(*) / 2, 0 FROM offers",
+            "1, COUNT(DISTINCT lane), 0 FROM offers",
+            "1, COUNT(*) AS `groupBy=[`, 0 FROM inserts",
+            "id, lane, (SELECT COUNT(*) FROM inserts) FROM offers")) {
+      assertRefused(insert.formatted("", query), "aggregate without GROUP BY");
+      assertAccepted(
+          insert.formatted("/*+ OPTIONS('sink.allow-empty-aggregate' = 'true') */", query));
+    }
+    assertAccepted(
+        insert.formatted("", "lane, COUNT(DISTINCT price), 0 FROM offers GROUP BY lane"));
+  }
+
+  @Test
+  void refusesOnlyUpdatingQueryUnderPartialUpdateWithVersion() {
+    String name = tableName + "_partial";
+    tables.executeSql(
+        "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+                .formatted(name)
+            + " WITH ('merge_rule' = 'partial_update', 'version_column' = 'price')");
+    String insert = "INSERT INTO " + name + " (id, price) SELECT id, price FROM ";
+    assertRefused(insert + "offers", "which a retraction cannot restore");
+    assertThat(tables.explainSql(insert + "inserts")).contains("Sink(");
+    assertThat(translatePlan(compilePlan(insert + "inserts"))).contains("Foldlake(" + name);
   }
 
   @Test

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements and jobs that must not damage the table that they write. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -80,41 +83,27 @@ class FlinkSinkTest {
         .hasStackTraceContaining("SinkOperator.processElement");
   }
 
-  @Test
-  void writesRowThatReturnsBelowItsRetractedVersion() throws Exception {
-    batch.executeSql(
-        "CREATE TABLE leaving (id INT PRIMARY KEY NOT ENFORCED, amount INT, version INT)");
-    batch.executeSql(
-        "CREATE TABLE returned (id INT PRIMARY KEY NOT ENFORCED, amount INT, version INT, rating INT)"
-            + " WITH ('merge_rule' = 'partial_update', 'version_column' = 'version')");
-    cluster.commitRows(
-        "returned",
-        Arrays.asList(1, null, 1, 7),
-        Arrays.asList(2, null, 1, 7),
-        Arrays.asList(3, null, 6, 7));
-    cluster.commitRows("leaving", List.of(1, 10, 5), List.of(2, 10, 5), List.of(3, 10, 5));
-    String insert =
-        "INSERT INTO returned (id, amount, version)"
-            + " SELECT * FROM leaving /*+ OPTIONS('scan.consumer' = 'job') */ WHERE amount > 0";
-    JobClient job = startJob(insert);
-    cluster.awaitConsumer(job, "leaving", "job");
-    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
-
-    // The restored job reads both at once, so that one commit retracts key 2 at versions 5 and 3.
-    cluster.commitRows("leaving", List.of(2, 10, 3));
-    cluster.commitRows("leaving", List.of(1, 0, 5), List.of(2, 0, 3), List.of(3, 0, 5));
-    job = startJob(insert);
-    cluster.awaitConsumer(job, "leaving", "job");
-    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
-
-    cluster.commitRows("leaving", List.of(1, 11, 3), List.of(2, 11, 4), List.of(3, 11, 3));
-    streaming.getConfig().set("parallelism.default", "3");
-    job = startJob(insert);
-    cluster.awaitConsumer(job, "leaving", "job");
-    cluster.stopWithSavepoint(job);
-    assertThat(cluster.scanRows("returned"))
-        .containsExactlyInAnyOrder(
-            List.of(1, 11, 3, 7), List.of(2, 11, 4, 7), Arrays.asList(3, null, 6, 7));
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void allowsNoSpeculativeAttemptOfWriter(String isChainingEnabled) {
+    String name = "speculated_" + isChainingEnabled;
+    var tables =
+        cluster.createEnvironment(
+            "batch", Map.of("pipeline.operator-chaining.enabled", isChainingEnabled));
+    tables.executeSql("CREATE TABLE " + name + " (id INT PRIMARY KEY NOT ENFORCED)");
+    tables
+        .createStatementSet()
+        .addInsertSql("INSERT INTO " + name + " VALUES (1)")
+        .attachAsDataStream();
+    assertThat(
+            ((StreamTableEnvironmentImpl) tables)
+                .execEnv()
+                .getStreamGraph()
+                .getJobGraph()
+                .getVertices())
+        .filteredOn(vertex -> vertex.getName().contains("Foldlake("))
+        .map(JobVertex::isSupportsConcurrentExecutionAttempts)
+        .containsExactly(false);
   }
 
   @Test

@@ -56,7 +56,11 @@ public class FlinkStopResultTest extends StoppedJobFixture {
         "MAX(id), SUM(weight) FROM consumed"
       })
   void runsQueryThatWouldFailOnEmptyInput(String query) throws Exception {
-    runJob("INSERT INTO " + sinkName + " SELECT " + query);
+    runJob(
+        "INSERT INTO "
+            + sinkName
+            + " /*+ OPTIONS('sink.allow-empty-aggregate' = 'true') */ SELECT "
+            + query);
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 10L));
   }
 }

@@ -163,7 +163,8 @@ class FlinkUpsertStreamTest {
             .mapToObj(index -> Row.ofKind(RowKind.UPDATE_AFTER, index % 11, index / 11))
             .toList());
     createView("others", ChangelogMode.all(), List.of(Row.of(100, 19)));
-    String insert = "INSERT INTO " + addHint("merged_sinks", false);
+    String insert =
+        "INSERT INTO merged_sinks /*+ OPTIONS('sink.before-images' = 'false', 'sink.disjoint-keys' = 'true') */";
     var statements =
         tables
             .createStatementSet()

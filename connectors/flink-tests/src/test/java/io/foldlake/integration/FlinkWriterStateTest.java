@@ -3,7 +3,6 @@ package io.foldlake.integration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,11 +14,12 @@ import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restores a plan with one more operator, which gives the writer's id to its predecessor. */
+/** Restores changed plans, in which the operators without a uid have other ids. */
 class FlinkWriterStateTest extends StoppedJobFixture {
-  private static final String EXPECTED_ERROR = "Flink has assigned it to another operator";
+  private static final String IGNORE_OPTION = "execution.state-recovery.ignore-unclaimed-state";
 
   /** Its bytes are {@code ~~~~}, which the test finds in a savepoint. */
   private static final int MARKER_WEIGHT = 0x7e7e7e7e;
@@ -43,11 +43,11 @@ class FlinkWriterStateTest extends StoppedJobFixture {
   }
 
   /** A savepoint without a stop commits nothing, and no checkpoint follows within the test. */
-  private void createSavepointWithUncommittedRow() throws Exception {
+  private void createSavepointWithUncommittedRow(String statement) throws Exception {
     cluster.commitRows(sourceName, List.of(2, MARKER_WEIGHT));
     tables.getConfig().set("execution.checkpointing.interval", "1 h");
     tables.getConfig().set("execution.checkpointing.min-pause", "1 h");
-    JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
+    JobClient job = tables.executeSql(statement).getJobClient().orElseThrow();
     String path;
     try {
       FlinkTestCluster.waitUntil(job, () -> areTasksRunning(job));
@@ -67,33 +67,93 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     tables.getConfig().set("execution.state-recovery.path", path);
   }
 
+  private static String formatStatementSet(String... inserts) {
+    return "EXECUTE STATEMENT SET BEGIN " + String.join(";", inserts) + "; END";
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"true", "false"})
-  void keepsUncommittedRowAfterAddedColumn(String isChainingEnabled) throws Exception {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void keepsUncommittedRowAfterAddedColumn(String isChainingEnabled, String ignoresUnclaimedState)
+      throws Exception {
     tables.getConfig().set("pipeline.operator-chaining.enabled", isChainingEnabled);
+    tables.getConfig().set(IGNORE_OPTION, ignoresUnclaimedState);
     runJob(insert);
-    createSavepointWithUncommittedRow();
+    createSavepointWithUncommittedRow(insert);
     cluster.commitRows(sourceName, List.of(3, 30));
     tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");
-    assertThat(catchThrowable(() -> runJob(insert)))
-        .as("the error of a restore that left rows=%s", cluster.scanRows(targetName))
-        .hasStackTraceContaining(EXPECTED_ERROR);
-
-    // The remedy of docs/using/flink.md.
-    tables.executeSql("ALTER TABLE " + targetName + " DROP note");
-    runJob(insert);
-    tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");
-    tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "true");
-    cluster.commitRows(sourceName, List.of(3, 31));
-    runJob(insert);
-    tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "false");
-    cluster.commitRows(sourceName, List.of(1, 11));
     runJob(insert);
     assertThat(cluster.scanRows(targetName))
         .containsExactlyInAnyOrder(
-            Arrays.asList(1, 11, null),
+            Arrays.asList(1, 10, null),
             Arrays.asList(2, MARKER_WEIGHT, null),
-            Arrays.asList(3, 31, null));
+            Arrays.asList(3, 30, null));
+  }
+
+  @Test
+  void keepsUncommittedRowOfRemovedStatement() throws Exception {
+    tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
+    String query =
+        "INSERT INTO %s /*+ OPTIONS('sink.disjoint-keys' = 'true') */ SELECT * FROM consumed WHERE MOD(id, 2) = %d";
+    String oddKeys = query.formatted(targetName, 1);
+    String statements = formatStatementSet(oddKeys, query.formatted(targetName, 0));
+    runJob(statements);
+    createSavepointWithUncommittedRow(statements);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    runJob(oddKeys);
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, MARKER_WEIGHT), List.of(3, 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void refusesAggregateThatWouldLoseItsState(String isChainingEnabled) throws Exception {
+    tables.getConfig().set("pipeline.operator-chaining.enabled", isChainingEnabled);
+    String count = "INSERT INTO " + sinkName + " SELECT weight, COUNT(id) FROM %s GROUP BY weight";
+    runJob(count.formatted("consumed"));
+    cluster.commitRows(sourceName, List.of(2, 10));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    assertThatThrownBy(() -> runJob(count.formatted("consumed WHERE MOD(id, 9) > 0")))
+        .hasStackTraceContaining("have other ids than in the restored checkpoint");
+    runJob(count.formatted("consumed"));
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(10, 2L));
+  }
+
+  @Test
+  void refusesStatementsThatWouldExchangeTheirSourcePositions() throws Exception {
+    String first = insert + " WHERE id > 0";
+    String second =
+        "INSERT INTO %s SELECT * FROM %s".formatted(sinkName, sourceName) + " WHERE id > 0";
+    runJob(formatStatementSet(first, second));
+    cluster.commitRows(sourceName, List.of(2, 20));
+    assertThatThrownBy(() -> runJob(formatStatementSet(second, first)))
+        .hasStackTraceContaining("have other ids than in the restored checkpoint");
+  }
+
+  @Test
+  void refusesStateOfDroppedTableThatFlinkIgnores() throws Exception {
+    runJob(insert);
+    tables.executeSql("DROP TABLE " + targetName);
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(2, 20));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    assertThatThrownBy(() -> runJob(insert)).hasStackTraceContaining("dropped and created again");
+  }
+
+  @Test
+  void restoresChangedPlanWithMoreReadersThanBuckets() throws Exception {
+    tables.executeSql("DROP TABLE " + sourceName);
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight INT) WITH ('bucket_count' = '1')"
+            .formatted(sourceName));
+    cluster.commitRows(sourceName, List.of(1, 10));
+    runJob(insert);
+    tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");
+    cluster.commitRows(sourceName, List.of(2, 20));
+    runJob(insert);
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(Arrays.asList(1, 10, null), Arrays.asList(2, 20, null));
   }
 
   @Test
@@ -106,7 +166,7 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     cluster.commitRows(sourceName, List.of(3, 30));
     tables.getConfig().set("execution.state-recovery.path", outdatedPath);
     assertThatThrownBy(() -> runJob(insert + " WHERE weight > 0"))
-        .hasStackTraceContaining(EXPECTED_ERROR);
+        .hasStackTraceContaining("does not match the restored checkpoint");
   }
 
   @Test
@@ -130,8 +190,6 @@ class FlinkWriterStateTest extends StoppedJobFixture {
             .addInsertSql(
                 "INSERT INTO %s SELECT * FROM %s /*+ OPTIONS('scan.consumer' = 'added') */"
                     .formatted(sinkName, sourceName));
-    // Another source changes every id but the first source's, so Flink itself requires this.
-    tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "true");
     JobClient job = statements.execute().getJobClient().orElseThrow();
     cluster.awaitConsumer(job, sourceName, "job");
     cluster.awaitConsumer(job, sourceName, "added");

@@ -4,7 +4,6 @@ import io.foldlake.client.ClientOptions;
 import io.foldlake.client.FoldlakeClient;
 import java.io.Serializable;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.ReadableConfig;
@@ -22,11 +21,6 @@ public record ConnectionSettings(
     @Nullable String caFile,
     boolean isDiscoveryEnabled)
     implements Serializable {
-
-  /** Shows that both reach one cluster. A table id does not, since a copy of a cluster keeps it. */
-  public boolean sharesEndpoint(ConnectionSettings other) {
-    return !Collections.disjoint(listEndpoints(), other.listEndpoints());
-  }
 
   private List<String> listEndpoints() {
     return Stream.of(endpoints.split(",")).map(String::strip).toList();

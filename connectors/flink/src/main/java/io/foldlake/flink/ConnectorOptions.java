@@ -61,6 +61,13 @@ public final class ConnectorOptions {
   public static final ConfigOption<Boolean> SINK_DISJOINT_KEYS =
       key("sink.disjoint-keys").booleanType().defaultValue(false);
 
+  /**
+   * Accepts an aggregate without GROUP BY, which has no row while its input is empty. Turn it on if
+   * that input always has a row; see journal/bugs/flink-global-aggregate-of-no-rows.md.
+   */
+  public static final ConfigOption<Boolean> SINK_ALLOW_EMPTY_AGGREGATE =
+      key("sink.allow-empty-aggregate").booleanType().defaultValue(false);
+
   /** The catalog's name for the bucket count, beside the table's own options. */
   public static final String BUCKET_COUNT = "bucket_count";
 

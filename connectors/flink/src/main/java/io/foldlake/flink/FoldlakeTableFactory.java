@@ -5,6 +5,7 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
 import io.foldlake.flink.rows.TypeMapping;
 import io.foldlake.flink.sink.FoldlakeTableSink;
+import io.foldlake.flink.sink.SinkOptions;
 import io.foldlake.flink.source.FoldlakeTableSource;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,6 +54,7 @@ public final class FoldlakeTableFactory
             ConnectorOptions.SCAN_STOP_SNAPSHOT_ID,
             ConnectorOptions.SCAN_CONSUMER,
             ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,
+            ConnectorOptions.SINK_ALLOW_EMPTY_AGGREGATE,
             ConnectorOptions.SINK_ALLOW_REPLAY,
             ConnectorOptions.SINK_BEFORE_IMAGES,
             ConnectorOptions.SINK_DISJOINT_KEYS,
@@ -83,9 +85,7 @@ public final class FoldlakeTableFactory
         table.description(),
         getRowType(context),
         context.getCatalogTable().getResolvedSchema().getColumnNames(),
-        table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY),
-        table.options().getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null),
-        table.options().get(ConnectorOptions.SINK_DISJOINT_KEYS));
+        SinkOptions.parseOptions(table.options()));
   }
 
   private static RowType getRowType(Context context) {

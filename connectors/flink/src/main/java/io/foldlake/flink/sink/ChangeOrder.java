@@ -1,17 +1,7 @@
 package io.foldlake.flink.sink;
 
-import java.util.List;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.streaming.api.datastream.DataStream;
-import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
-import org.apache.flink.table.connector.Projection;
-import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.data.utils.ProjectedRowData;
-import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
-import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
-import org.apache.flink.table.types.logical.RowType;
-import org.apache.flink.types.RowKind;
 
 /**
  * Keeps the changes of a key in order on their way to the sink. Between operators of different
@@ -36,21 +26,6 @@ final class ChangeOrder {
         step.setParallelism(1);
       }
     }
-  }
-
-  static KeyedStream<RowData, RowData> partitionByKey(
-      DataStream<RowData> input, RowType rowType, List<String> primaryKey) {
-    int[] keyIndexes = primaryKey.stream().mapToInt(rowType::getFieldIndex).toArray();
-    RowType keyType = (RowType) Projection.of(keyIndexes).project(rowType);
-    RowDataSerializer keySerializer = new RowDataSerializer(keyType);
-    return input.<RowData>keyBy(
-        row -> {
-          RowData key =
-              keySerializer.toBinaryRow(ProjectedRowData.from(keyIndexes).replaceRow(row)).copy();
-          key.setRowKind(RowKind.INSERT);
-          return key;
-        },
-        InternalTypeInfo.of(keyType));
   }
 
   private static int getParallelism(Transformation<?> step, int defaultParallelism) {

@@ -2,11 +2,12 @@ package io.foldlake.flink.sink;
 
 import io.foldlake.client.TableDescription;
 import io.foldlake.flink.TableReference;
+import io.foldlake.flink.sink.StatementSink.Retractions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
@@ -30,13 +31,14 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   private final TableDescription description;
   private final RowType rowType;
   private final List<String> declaredColumns;
-  private final boolean isReplayAllowed;
-  private final @Nullable Boolean requestsBeforeImages;
-  private final boolean hasDisjointKeys;
+  private final SinkOptions options;
   private int[] fieldIndexes;
 
   /** The changes that the query can have. Flink does not report them for a compiled plan. */
   private ChangelogMode inputMode = ChangelogMode.all();
+
+  /** Null for a compiled plan. Only Flink's first request has the query's own changelog mode. */
+  private @Nullable Boolean isUpdatingQuery;
 
   /**
    * @param rowType the physical columns
@@ -47,19 +49,15 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       TableDescription description,
       RowType rowType,
       List<String> declaredColumns,
-      boolean isReplayAllowed,
-      @Nullable Boolean requestsBeforeImages,
-      boolean hasDisjointKeys) {
+      SinkOptions options) {
     this.table = table;
     this.description = description;
     this.rowType = rowType;
     this.declaredColumns = declaredColumns;
-    this.isReplayAllowed = isReplayAllowed;
-    this.requestsBeforeImages = requestsBeforeImages;
-    this.hasDisjointKeys = hasDisjointKeys;
+    this.options = options;
     fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
     for (Map.Entry<String, String> option : description.options().entrySet()) {
-      if (isReplayAllowed
+      if (options.isReplayAllowed()
           && option.getKey().startsWith("aggregate.")
           && option.getValue().equals("sum")) {
         throw new ValidationException(
@@ -86,7 +84,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   }
 
   private boolean needsBeforeImages() {
-    return !Boolean.FALSE.equals(requestsBeforeImages);
+    return !Boolean.FALSE.equals(options.requestsBeforeImages());
   }
 
   /** Returns whether the input's rows are events, which the version column orders. */
@@ -114,6 +112,9 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     inputMode = requestedMode;
+    if (isUpdatingQuery == null) {
+      isUpdatingQuery = !requestedMode.containsOnly(RowKind.INSERT);
+    }
     if (requestedMode.containsOnly(RowKind.INSERT) || acceptsOnlyInserts()) {
       return ChangelogMode.insertOnly();
     }
@@ -157,14 +158,16 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " BY the key ORDER BY the version DESC)")
               .formatted(table.name(), getVersionColumn(), description.primaryKey()));
     }
-    if (!getVersionColumn().isEmpty() && requestsBeforeImages == null && plan.hasNormalizer()) {
+    if (!getVersionColumn().isEmpty()
+        && options.requestsBeforeImages() == null
+        && plan.hasNormalizer()) {
       throw new ValidationException(
           ("An upsert stream into table=%s needs the hint 'sink.before-images': 'false' orders its"
                   + " rows by version_column=%s, and 'true' lets the last row of a key win and"
                   + " ignores deletes of keys that the job has not seen")
               .formatted(table.name(), getVersionColumn()));
     }
-    if (requestsBeforeImages == null && plan.hasAvoidableNormalizer()) {
+    if (options.requestsBeforeImages() == null && plan.hasAvoidableNormalizer()) {
       throw new ValidationException(
           ("This query of an upsert stream into table=%s needs the hint 'sink.before-images':"
                   + " 'false' passes on its deletes, and 'true' ignores those of keys outside the"
@@ -184,10 +187,30 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           "sink.before-images=false needs an upsert stream, since table=%s has version_column=%s"
               .formatted(table.name(), getVersionColumn()));
     }
+    if (!options.isEmptyAggregateAllowed() && plan.hasGlobalAggregate()) {
+      throw new ValidationException(
+          ("The query into table=%s has an aggregate without GROUP BY or a scalar subquery. While"
+                  + " its input is empty, Flink's streaming mode emits no row, where batch mode"
+                  + " emits one, as with a count of 0. Use batch mode, or add the hint"
+                  + " 'sink.allow-empty-aggregate' = 'true' if that input is never empty or the"
+                  + " row may be missing")
+              .formatted(table.name()));
+    }
     List<Integer> keyIndexes = listKeyIndexes();
     new TopNCheck(table.name(), description.primaryKey()).checkNode(plan.input(), keyIndexes);
-    new UpsertCheck(table.name())
-        .checkNode(plan.input(), keyIndexes, !needsBeforeImages() && isUpdating);
+    boolean lacksBeforeImages =
+        new UpsertCheck(table.name())
+            .checkNode(plan.input(), keyIndexes, !needsBeforeImages() && isUpdating);
+    if (lacksBeforeImages
+        && needsBeforeImages()
+        && isUpdatingQuery == null
+        && !getVersionColumn().isEmpty()) {
+      throw new ValidationException(
+          ("The compiled plan has no before-images for table=%s, which has version_column=%s. A plan"
+                  + " omits the hints of a temporary table, so declare that table with"
+                  + " 'sink.before-images' = 'false'")
+              .formatted(table.name(), getVersionColumn()));
+    }
   }
 
   @Override
@@ -220,14 +243,15 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           ChangeOrder.removeRoundRobinEdges(
               input.getTransformation(), input.getExecutionEnvironment().getParallelism());
         }
-        return addOperators(provider, input, plan, canRetract);
+        return addOperators(
+            provider, input, plan, canRetract ? deriveRetractions(plan) : Retractions.ABSENT);
       }
     };
   }
 
   private DataStream<RowData> simplifyUpsertCopy(
       ProviderContext provider, DataStream<RowData> input) {
-    if (requestsBeforeImages != null || !acceptsKeyOnlyDeletes()) {
+    if (options.requestsBeforeImages() != null || !acceptsKeyOnlyDeletes()) {
       return input;
     }
     return UpsertCopy.removeNormalizer(input.getTransformation(), listKeyIndexes(), provider)
@@ -267,53 +291,60 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   }
 
   private DataStreamSink<?> addOperators(
-      ProviderContext provider, DataStream<RowData> input, UpstreamPlan plan, boolean canRetract) {
+      ProviderContext provider,
+      DataStream<RowData> input,
+      UpstreamPlan plan,
+      Retractions retractions) {
     SinkSettings settings =
         new SinkSettings(
             table,
             UUID.randomUUID().toString(),
             rowType,
-            description.columns().stream()
-                .collect(
-                    Collectors.toMap(
-                        TableDescription.ColumnDescription::name,
-                        TableDescription.ColumnDescription::fieldId)),
             fieldIndexes,
             description.primaryKey(),
             rowType.getFieldNames().indexOf(getVersionColumn()),
-            isReplayAllowed,
+            options.isReplayAllowed(),
             isOrderedByVersion(),
             plan.hasNormalizer()
                 && description.rowCount() > 0
-                && !Boolean.TRUE.equals(requestsBeforeImages),
-            !hasDisjointKeys && !isOrderedByVersion() && !acceptsOnlyInserts());
-    boolean needsVersionReset =
-        getMergeRule().equals("partial_update")
-            && !getVersionColumn().isEmpty()
-            && needsBeforeImages()
-            && canRetract;
-    return new StatementSink(provider, input, settings, canRetract)
-        .addOperators(asSummaryString(), needsVersionReset);
+                && !Boolean.TRUE.equals(options.requestsBeforeImages()),
+            options.hasDisjointKeys(),
+            provider.generateUid("foldlake-sink").isPresent()
+                ? null
+                : InputCheck.createCheck(table.name(), plan.input()));
+    StatementSink sink = new StatementSink(provider, input, settings, retractions);
+    if (getMergeRule().equals("partial_update") && !getVersionColumn().isEmpty()) {
+      sink.refuseRetractions(
+          ("An updating query cannot write table=%s: under merge_rule=partial_update, a row has one"
+                  + " version_column=%s for all writers, which a retraction cannot restore. Write a"
+                  + " table with merge_rule=version, or one without a version column")
+              .formatted(table.name(), getVersionColumn()));
+    }
+    sink.checkOverlappingStatements();
+    return sink.addOperators();
+  }
+
+  private Retractions deriveRetractions(UpstreamPlan plan) {
+    if (acceptsOnlyInserts() || isOrderedByVersion()) {
+      return Retractions.ABSENT;
+    }
+    return Objects.requireNonNullElseGet(isUpdatingQuery, plan::hasKnownUpdates)
+        ? Retractions.PRESENT
+        : Retractions.UNKNOWN;
   }
 
   @Override
   public DynamicTableSink copy() {
     FoldlakeTableSink copy =
-        new FoldlakeTableSink(
-            table,
-            description,
-            rowType,
-            declaredColumns,
-            isReplayAllowed,
-            requestsBeforeImages,
-            hasDisjointKeys);
+        new FoldlakeTableSink(table, description, rowType, declaredColumns, options);
     copy.inputMode = inputMode;
+    copy.isUpdatingQuery = isUpdatingQuery;
     copy.fieldIndexes = fieldIndexes;
     return copy;
   }
 
   @Override
   public String asSummaryString() {
-    return "Foldlake(" + table.name() + ")";
+    return SinkOperator.formatName(table);
   }
 }

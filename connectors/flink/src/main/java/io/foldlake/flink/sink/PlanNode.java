@@ -36,9 +36,6 @@ final class PlanNode {
       Pattern.compile(
           "CAST\\((.+) AS (TINYINT|SMALLINT|INTEGER|BIGINT|VARCHAR\\(2147483647\\)[^()]*)\\)");
 
-  private static final Pattern HINTS = Pattern.compile(", hints=\\[\\[\\[.*]]]", Pattern.DOTALL);
-  private static final Pattern GENERATED_NAME_INDEX = Pattern.compile("(?<=EXPR\\$)\\d+");
-
   /** These operators pass on every change with the same columns. */
   private static final List<String> FORWARDING_KINDS =
       List.of(
@@ -69,68 +66,9 @@ final class PlanNode {
     return description;
   }
 
-  /**
-   * Returns the description without hints, and without the effects of a column that was added to a
-   * scanned table: Flink then pushes a projection into the scan, in the order of the query.
-   */
-  String getStableDescription() {
-    String withoutHints = HINTS.matcher(description).replaceFirst("");
-    if (!hasKind("TableSourceScan")) {
-      return withoutHints;
-    }
-    String columns = String.join(", ", getColumnNames());
-    String projection = ", project=[" + columns + "]";
-    return withoutHints
-        .replace(projection + ", metadata=[]", "")
-        .replace(projection, "")
-        .replace(
-            "fields=[" + columns + "]", "fields=[" + String.join(", ", sortScannedColumns()) + "]");
-  }
-
-  /**
-   * Returns the stable description without the effects of sink columns that the query omits: Flink
-   * selects a null for each, and names an expression by the index of its sink column.
-   */
-  String getSinkIndependentDescription() {
-    String result = getStableDescription();
-    List<String> expressions = isCalc() ? parseProjection().expressions() : List.of();
-    for (int index = 0; index < expressions.size(); index++) {
-      if (expressions.get(index).startsWith("null:")) {
-        String column = expressions.get(index) + " AS " + getColumnNames().get(index);
-        result = result.replace(column + ", ", "").replace(", " + column + "]", "]");
-      }
-    }
-    return GENERATED_NAME_INDEX.matcher(result).replaceAll("1");
-  }
-
-  /**
-   * Returns the stable description without the names of the sink's columns, which Flink gives to
-   * the sink's constraints, its materializer and a projection that casts to its types.
-   *
-   * @param includesNulls whether to keep selected nulls, which stand for omitted sink columns
-   */
-  String getNameIndependentDescription(boolean includesNulls) {
-    if (hasKind("ConstraintEnforcer", "SinkMaterializer")) {
-      return getKind();
-    }
-    String result = getStableDescription();
-    if (isCalc()) {
-      Projection projection = parseProjection();
-      List<String> expressions =
-          projection.expressions().stream()
-              .filter(expression -> includesNulls || !expression.startsWith("null:"))
-              .toList();
-      result = getKind() + expressions + projection.remainder();
-    }
-    return GENERATED_NAME_INDEX.matcher(result).replaceAll("1");
-  }
-
-  /** Returns the columns of a scan, ordered by field id if it reads a Foldlake table. */
-  private List<String> sortScannedColumns() {
-    if (transformation instanceof SourceTransformation<?, ?, ?> scan) {
-      return FoldlakeTableSource.sortColumnsByFieldId(scan.getSource(), getColumnNames());
-    }
-    return getColumnNames();
+  boolean isFoldlakeScan() {
+    return transformation instanceof SourceTransformation<?, ?, ?> scan
+        && FoldlakeTableSource.isFoldlakeSource(scan.getSource());
   }
 
   /** Returns the operator's name in a plan, or an empty string if it has none. */
@@ -161,8 +99,16 @@ final class PlanNode {
     return FORWARDING_KINDS.contains(getKind());
   }
 
+  boolean isStateless() {
+    return isForwarding() || hasKind("Calc", "ConstraintEnforcer", "DropUpdateBefore", "Union");
+  }
+
   boolean isAggregate() {
     return getKind().endsWith("Aggregate");
+  }
+
+  boolean isGroupAggregate() {
+    return hasKind("GroupAggregate", "GlobalGroupAggregate", "PythonGroupAggregate");
   }
 
   boolean isTopN() {

@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.flink.api.common.state.BroadcastState;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.state.OperatorStateStore;
+import org.apache.flink.api.common.typeinfo.Types;
 
 /**
  * The identity of a sink, and the checkpoints that its state descends from. A commit of any other
@@ -18,7 +22,13 @@ record SinkHistory(String sinkId, String tableId, Map<String, Long> lastCheckpoi
   private static final String VERSION = "version";
   private static final String RUN_PREFIX = "run/";
 
-  static SinkHistory decodeEntries(Map<String, String> entries) {
+  static BroadcastState<String, String> openState(OperatorStateStore store) throws Exception {
+    return store.getBroadcastState(new MapStateDescriptor<>("history", Types.STRING, Types.STRING));
+  }
+
+  static SinkHistory decodeState(BroadcastState<String, String> state) throws Exception {
+    Map<String, String> entries = new HashMap<>();
+    state.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
     if (!"1".equals(entries.get(VERSION))) {
       throw new IllegalStateException(
           "The sink's state has version=" + entries.get(VERSION) + ", expected version=1");

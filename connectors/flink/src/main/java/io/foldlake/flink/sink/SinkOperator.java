@@ -4,15 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
+import io.foldlake.flink.TableReference;
 import io.foldlake.flink.UnrecoverableException;
 import io.foldlake.flink.rows.BatchBuilder;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,8 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.state.BroadcastState;
-import org.apache.flink.api.common.state.MapStateDescriptor;
-import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.SavepointType;
@@ -32,13 +29,13 @@ import org.apache.flink.runtime.jobgraph.JobType;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.OperatorStateCheckpointOutputStream;
 import org.apache.flink.runtime.state.StateInitializationContext;
-import org.apache.flink.runtime.state.StatePartitionStreamProvider;
 import org.apache.flink.runtime.state.StateSnapshotContext;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.util.RowDataUtil;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.FileUtils;
 import org.apache.flink.util.IOUtils;
@@ -53,11 +50,16 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     implements OneInputStreamOperator<RowData, Void> {
   private static final long serialVersionUID = 1;
 
-  private final SinkSettings settings;
-  private final boolean hasUid;
+  static final String NAME_PREFIX = "Foldlake(";
 
-  /** Set during planning if another statement's writer commits the rows of this one. */
-  private boolean discardsRows;
+  private final SinkSettings settings;
+  private final WriterIdentity identity;
+
+  /** Grows while the planner adds sinks. */
+  private final List<WriterIdentity> jobWriters = new ArrayList<>();
+
+  /** The message with which a retraction fails the job, or null if it is allowed. */
+  private @Nullable String retractionError;
 
   private transient String runId;
   private transient int writerIndex;
@@ -80,13 +82,27 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   /** Whether the task can end with the next completed checkpoint. */
   private transient boolean isEnding;
 
-  SinkOperator(SinkSettings settings, boolean hasUid) {
+  SinkOperator(SinkSettings settings, WriterIdentity identity) {
     this.settings = settings;
-    this.hasUid = hasUid;
+    this.identity = identity;
   }
 
-  void setDiscardsRows(boolean discardsRows) {
-    this.discardsRows = discardsRows;
+  /** Returns the operator's name, by which a restore recognizes its state. */
+  static String formatName(TableReference table) {
+    return NAME_PREFIX + table.name() + ")";
+  }
+
+  /** Makes this writer and the job's {@code earlierWriters} known to each other. */
+  void registerInJob(List<SinkOperator> earlierWriters) {
+    for (SinkOperator writer : earlierWriters) {
+      writer.jobWriters.add(identity);
+      jobWriters.add(writer.identity);
+    }
+    jobWriters.add(identity);
+  }
+
+  void setRetractionError(String retractionError) {
+    this.retractionError = retractionError;
   }
 
   @Override
@@ -126,52 +142,38 @@ final class SinkOperator extends AbstractStreamOperator<Void>
    * a key precede its new ones, also when rescaling has moved the key to another subtask.
    */
   private void restoreState(StateInitializationContext context) throws Exception {
-    historyState =
-        context
-            .getOperatorStateStore()
-            .getBroadcastState(new MapStateDescriptor<>("history", Types.STRING, Types.STRING));
-    Map<String, String> entries = new HashMap<>();
-    historyState.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+    historyState = SinkHistory.openState(context.getOperatorStateStore());
     SinkRecovery recovery =
         new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
-    if (entries.isEmpty()) {
-      if (isCheckpointing && !hasUid) {
-        WriterStateCheck.checkNoUnclaimedState(
-            getContainingTask().getEnvironment(), getOperatorConfig().getOperatorName());
-      }
-      if (settings.needsRestoredState()) {
-        throw new UnrecoverableException(
-            ("table=%s has rows, and Flink's ChangelogNormalize would drop the upsert stream's"
-                    + " deletes of keys that this job has not seen. Start with an empty table, or"
-                    + " add the hint 'sink.before-images': 'false' for a copy without a filter, or"
-                    + " 'true' if the stream has every key")
-                .formatted(table.getName()));
-      }
-      history = new SinkHistory(runId, table.getTableId(), Map.of());
-    } else {
-      history = SinkHistory.decodeEntries(entries);
-      settings.table().checkTableId(history.tableId());
-      if (!isCheckpointing) {
-        throw new UnrecoverableException(
-            "The sink of table=" + table.getName() + " has state, so it needs checkpointing");
-      }
-      List<WriterState> states = new ArrayList<>();
-      for (StatePartitionStreamProvider partition : context.getRawOperatorStateInputs()) {
-        states.add(WriterState.readState(new DataInputStream(partition.getStream()), directory));
-      }
-      history = recovery.recoverWriters(history, states);
+    SinkHistory restored =
+        new WriterRestore(
+                context, getContainingTask().getEnvironment(), settings, recovery, directory)
+            .recoverStates(runId, identity, jobWriters, !getOperatorConfig().isChainStart());
+    if (!isCheckpointing && restored != null) {
+      throw new UnrecoverableException(
+          "The sink of table=" + table.getName() + " has state, so it needs checkpointing");
     }
+    history = restored == null ? createHistory() : restored;
     if (isCheckpointing && writerIndex == 0) {
       recovery.registerWriters(
           history, getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks());
     }
   }
 
+  private SinkHistory createHistory() {
+    if (settings.needsRestoredState()) {
+      throw new UnrecoverableException(
+          ("table=%s has rows, and Flink's ChangelogNormalize would drop the upsert stream's"
+                  + " deletes of keys that this job has not seen. Start with an empty table, or"
+                  + " add the hint 'sink.before-images': 'false' for a copy without a filter, or"
+                  + " 'true' if the stream has every key")
+              .formatted(table.getName()));
+    }
+    return new SinkHistory(runId, table.getTableId(), Map.of());
+  }
+
   @Override
   public void processElement(StreamRecord<RowData> element) throws IOException {
-    if (discardsRows) {
-      return;
-    }
     RowData row = element.getValue();
     int versionIndex = settings.versionFieldIndex();
     if (versionIndex >= 0 && row.isNullAt(versionIndex)) {
@@ -184,6 +186,9 @@ final class SinkOperator extends AbstractStreamOperator<Void>
       throw new UnrecoverableException(
           "The query into table=%s has before-images; remove the hint sink.before-images=false"
               .formatted(settings.table().name()));
+    }
+    if (retractionError != null && RowDataUtil.isRetractMsg(row)) {
+      throw new UnrecoverableException(retractionError);
     }
     buffer.appendRow(row);
   }

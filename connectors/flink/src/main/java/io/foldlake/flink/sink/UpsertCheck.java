@@ -7,7 +7,7 @@ import org.apache.flink.table.api.ValidationException;
 /**
  * Refuses a plan in which updates without before-images reach an operator that is not known to be
  * exact without them. The sink requests before-images by default, so such a plan has the hint
- * {@code sink.before-images=false}, or was compiled by an earlier release.
+ * {@code sink.before-images=false}. A compiled plan omits that hint of a temporary table.
  */
 final class UpsertCheck {
   private static final String EQUALITY = "\\([\\w$]+ = [\\w$]+\\)";

@@ -56,7 +56,7 @@ final class UpsertCopy {
     return (Transformation<RowData>) step.getInputs().get(0);
   }
 
-  static Transformation<RowData> copyOperator(
+  private static Transformation<RowData> copyOperator(
       Transformation<RowData> step, Transformation<RowData> input, Optional<String> uidPrefix) {
     @SuppressWarnings("unchecked")
     var operator = (OneInputTransformation<RowData, RowData>) step;

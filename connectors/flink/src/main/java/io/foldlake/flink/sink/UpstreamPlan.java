@@ -32,6 +32,31 @@ record UpstreamPlan(PlanNode input) {
             && new UpstreamPlan(input.getInputs().get(0)).endsWithUnion());
   }
 
+  /** Returns whether the plan has an aggregate without {@code GROUP BY} and without a window. */
+  boolean hasGlobalAggregate() {
+    return input.containsNode(node ->
+        node.isGroupAggregate()
+            && !node.getDescription().startsWith(node.getKind() + "(groupBy=["));
+  }
+
+  /** Returns true if the operators alone show that the result is updating. */
+  boolean hasKnownUpdates() {
+    if (input.isFoldlakeScan()
+        || input.isGroupAggregate()
+        || input.hasKind("ChangelogNormalize", "DropUpdateBefore")) {
+      return true;
+    }
+    boolean forwardsUpdates =
+        input.isForwarding()
+            || input.isCalc()
+            || input.hasKind(
+                "ConstraintEnforcer", "SinkMaterializer", "Union", "Join", "LookupJoin");
+    return forwardsUpdates
+        && input.getInputs().stream()
+            .map(UpstreamPlan::new)
+            .anyMatch(UpstreamPlan::hasKnownUpdates);
+  }
+
   /** Returns whether the plan computes updates, or reads a stream that has before-images. */
   boolean hasDerivedUpdates() {
     return input.containsNode(node ->

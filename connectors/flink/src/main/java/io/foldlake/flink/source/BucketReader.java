@@ -14,6 +14,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.api.connector.source.ReaderOutput;
@@ -73,7 +74,6 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
   @Override
   public void notifyNoMoreSplits() {
     if (splits.isEmpty()) {
-      // Finishing also keeps this subtask from holding back watermarks.
       queue.add(new FetchedRows.EndOfInput());
       availability.complete(null);
       return;
@@ -134,6 +134,9 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       scanRowIndex = batch.firstRowIndex();
     } else if (fetched instanceof FetchedRows.Failure failure) {
       ExceptionUtils.rethrowException(failure.error());
+    } else if (splits.isEmpty() && !source.settings().isBatch()) {
+      // Flink refuses to restore a changed chain of operators that has a finished subtask.
+      output.emitWatermark(Watermark.MAX_WATERMARK);
     } else {
       return InputStatus.END_OF_INPUT;
     }
@@ -183,7 +186,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
   public void notifyCheckpointComplete(long checkpointId) throws IOException {
     List<BucketSplit> state = splitsByCheckpointId.get(checkpointId);
     splitsByCheckpointId.headMap(checkpointId, true).clear();
-    if (state != null && !isStopIncomplete(state, checkpointId)) {
+    if (state != null && !state.isEmpty() && !isStopIncomplete(state, checkpointId)) {
       boolean mayHaveInFlightRows =
           source.settings().consumer() != null
               && hasStopSnapshot(state)

@@ -11,7 +11,6 @@ import io.foldlake.flink.SerializedFields;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.lookup.KeyLookupFunction;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.RuntimeExecutionMode;
@@ -117,15 +116,8 @@ public final class FoldlakeTableSource
     return SourceProvider.of(source.hasIdleTimeout() ? new SingleReaderSource(source) : source);
   }
 
-  /** Returns {@code columns} unchanged if {@code source} is of another connector. */
-  public static List<String> sortColumnsByFieldId(Source<?, ?, ?> source, List<String> columns) {
-    Object unwrapped = source instanceof SingleReaderSource wrapper ? wrapper.source() : source;
-    if (unwrapped instanceof FoldlakeSource scan) {
-      return columns.stream()
-          .sorted(Comparator.comparing(column -> scan.fieldIds().getOrDefault(column, -1)))
-          .toList();
-    }
-    return columns;
+  public static boolean isFoldlakeSource(Source<?, ?, ?> source) {
+    return source instanceof FoldlakeSource || source instanceof SingleReaderSource;
   }
 
   @Override
