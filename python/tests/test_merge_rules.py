@@ -107,6 +107,20 @@ def test_retracts_only_the_columns_of_a_partial_update(create_table):
     assert read_rows(table) == [(1, None, "kept")]
 
 
+def test_refuses_a_retraction_that_would_leave_its_version(create_table):
+    columns = [("at", pa.int64()), ("own", pa.string()), ("other", pa.string())]
+    table = create_table(columns, merge_rule="partial_update", version_column="at")
+    table.upsert_rows([{"id": 1, "at": 1, "other": "kept"}])
+    row = {"id": 1, "at": 10, "own": "a"}
+    table.upsert_rows([row])
+
+    with pytest.raises(foldlake.InvalidArgumentError, match="_op=R cannot restore the version_column"):
+        table.upsert_rows([{**row, "_op": "R"}])
+    assert read_rows(table) == [(1, 10, "a", "kept")]
+    table.upsert_rows([{"id": 1, "at": 11, "own": None}])
+    assert read_rows(table) == [(1, 11, None, "kept")]
+
+
 @pytest.mark.parametrize("merge_rule", ["first_row", "aggregation"])
 def test_refuses_a_retraction_that_cannot_undo_an_upsert(create_table, merge_rule):
     with pytest.raises(foldlake.InvalidArgumentError, match="_op=R needs merge_rule"):

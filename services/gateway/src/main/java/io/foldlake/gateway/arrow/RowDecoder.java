@@ -388,6 +388,12 @@ public final class RowDecoder {
       throw FoldlakeException.invalidArgument(
           "_op=R needs merge_rule=last_write, version or partial_update");
     }
+    if (hasRetractions
+        && merge.rule() == MergeOptions.Rule.PARTIAL_UPDATE
+        && merge.versionColumn() != null) {
+      throw FoldlakeException.invalidArgument(
+          "_op=R cannot restore the version_column that all writers of a row share under merge_rule=partial_update; upsert nulls at a higher version, or use _op=D");
+    }
     if (hasRetractions && hasPlainDeletes) {
       throw FoldlakeException.invalidArgument("a commit cannot have both _op=R and _op=D");
     }
