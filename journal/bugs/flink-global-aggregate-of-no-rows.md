@@ -1,4 +1,4 @@
-# WRONG-2: a Flink aggregate of no rows writes no row (open)
+# WRONG-2: a Flink aggregate of no rows writes no row
 
 ## Symptom
 
@@ -16,8 +16,11 @@ job's start and after Flink's delete, if the operators up to the sink seemed una
 An independent test of that change found jobs that now failed although their input was never empty. A cast of a default value can fail, and another connector's
 statement can share the aggregate, which the sink cannot see. The change was undone.
 
-A refusal would stop every global aggregate and scalar subquery, which are right while their input has a row.
+## Decision
+
+The sink refuses the plan. That also stops global aggregates and scalar subqueries whose input always has a row, which a plan cannot show, so
+`sink.allow-empty-aggregate` accepts them.
 
 ## Tests
 
-`FlinkKnownIssueTest.writesCountOfEmptyInput` is expected to fail. `FlinkStopResultTest.runsQueryThatWouldFailOnEmptyInput` has the regression.
+`FlinkPlanCheckTest.refusesAggregateWithoutGroupByUnlessAllowed`. `FlinkStopResultTest.runsQueryThatWouldFailOnEmptyInput` has the regression.

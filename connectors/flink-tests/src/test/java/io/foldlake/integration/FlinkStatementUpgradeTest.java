@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -255,9 +256,11 @@ class FlinkStatementUpgradeTest {
   @ValueSource(strings = {"9376b3e5", "5b3a0a81", "version3", "0.1.0"})
   void refusesStateOfStatementMergeAndContinuesFromConsumers(String version) throws Exception {
     cluster.commitRows(TARGET_TABLE, List.of(1, 10), List.of(2, 20), List.of(3, 30));
-    cluster.client.openTable(KEPT_TABLE).setConsumer("job", 1);
-    cluster.client.openTable(DELETED_TABLE).setConsumer("job", 2);
-    cluster.client.openTable(DELETED_TABLE).restoreTable(0);
+    Table kept = cluster.client.openTable(KEPT_TABLE);
+    Table deleted = cluster.client.openTable(DELETED_TABLE);
+    kept.setConsumer("job", kept.createPosition(1));
+    deleted.setConsumer("job", deleted.createPosition(2));
+    deleted.restoreTable(deleted.createPosition(0));
     cluster.commitRows(KEPT_TABLE, List.of(2, 25));
     installSavepoint(version + "-statements");
     tables.getConfig().set(IGNORE_OPTION, "true");
