@@ -8,6 +8,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.Locale;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings({"JavaUtilDate", "JavaLocalDateTimeGetNano"})
 final class LegacyTimes {
   private static final int NANOS_PER_MILLI = 1_000_000;
+  private static final long MILLIS_PER_DAY = 86_400_000;
 
   private LegacyTimes() {}
 
@@ -37,7 +40,7 @@ final class LegacyTimes {
    * Returns a {@code LocalDate}, {@code LocalTime} or {@code LocalDateTime}, by the value's class.
    */
   static Object convertToLocal(java.util.Date value, @Nullable Calendar calendar) {
-    Calendar fields = createCalendar(calendar);
+    Calendar fields = new GregorianCalendar(getZone(calendar), Locale.ROOT);
     fields.setTime(value);
     LocalDateTime time =
         readFields(fields)
@@ -52,9 +55,7 @@ final class LegacyTimes {
 
   static Date createDate(LocalDate date, @Nullable Calendar calendar) {
     // A day whose midnight is skipped starts at the end of the gap.
-    Calendar fields = writeFields(date.atStartOfDay(), calendar);
-    checkExistence(readFields(fields).toLocalDate().equals(date), fields);
-    return new Date(fields.getTimeInMillis());
+    return new Date(convertToMillis(date.atStartOfDay(), ChronoUnit.DAYS, calendar));
   }
 
   static Time createTime(LocalTime time, @Nullable Calendar calendar) {
@@ -65,30 +66,38 @@ final class LegacyTimes {
   }
 
   static Timestamp createTimestamp(LocalDateTime time, @Nullable Calendar calendar) {
-    Calendar fields = writeFields(time, calendar);
-    checkExistence(readFields(fields).equals(time.withNano(0)), fields);
-    var timestamp = new Timestamp(fields.getTimeInMillis());
+    var timestamp = new Timestamp(convertToMillis(time, ChronoUnit.SECONDS, calendar));
     timestamp.setNanos(time.getNano());
     return timestamp;
   }
 
-  private static void checkExistence(boolean exists, Calendar fields) {
-    if (!exists) {
+  /** Returns the whole second at which the zone shows {@code time}, to the {@code precision}. */
+  private static long convertToMillis(
+      LocalDateTime time, ChronoUnit precision, @Nullable Calendar calendar) {
+    TimeZone zone = getZone(calendar);
+    long localMillis = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), 1000);
+    int offsetMillis = zone.getOffset(localMillis + MILLIS_PER_DAY);
+    // A calendar is slow, and needed only for Julian dates and shortly before a change of offset.
+    if (time.getYear() > 1582 && zone.getOffset(localMillis - offsetMillis) == offsetMillis) {
+      return localMillis - offsetMillis;
+    }
+    Calendar fields = writeFields(time, zone);
+    if (!readFields(fields).truncatedTo(precision).equals(time.truncatedTo(precision))) {
       throw new DateTimeException(
           "the calendar of time_zone="
-              + fields.getTimeZone().getID()
+              + zone.getID()
               + " skips it; read it as a LocalDate or LocalDateTime");
     }
+    return fields.getTimeInMillis();
   }
 
   /** Takes only the zone of {@code calendar}, which can count years in another era. */
-  private static Calendar createCalendar(@Nullable Calendar calendar) {
-    return new GregorianCalendar(
-        calendar == null ? TimeZone.getDefault() : calendar.getTimeZone(), Locale.ROOT);
+  private static TimeZone getZone(@Nullable Calendar calendar) {
+    return calendar == null ? TimeZone.getDefault() : calendar.getTimeZone();
   }
 
-  private static Calendar writeFields(LocalDateTime time, @Nullable Calendar calendar) {
-    Calendar fields = createCalendar(calendar);
+  private static Calendar writeFields(LocalDateTime time, TimeZone zone) {
+    Calendar fields = new GregorianCalendar(zone, Locale.ROOT);
     fields.clear();
     // A lenient calendar takes the year 0 for 1 BC, as ISO 8601 does.
     fields.set(

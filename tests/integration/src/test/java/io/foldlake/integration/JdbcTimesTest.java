@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dates and times in the {@code jdbc:foldlake://} driver, with the JVM in several time zones. */
 @Isolated
@@ -142,6 +143,27 @@ class JdbcTimesTest extends JdbcClusterTest {
     }
     assertThatThrownBy(() -> findIds("day = ?", Date.valueOf("1500-02-29")))
         .isInstanceOf(SQLDataException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Europe/Berlin", "America/St_Johns", "Australia/Lord_Howe", "Pacific/Apia"})
+  void readsEveryLocalTimeOfAYearLikeTheJdk(String zone) throws SQLException {
+    setJvmZone(zone);
+    try (Connection connection = openConnection()) {
+      ResultSet rows =
+          executeQuery(
+              connection,
+              "FROM range(TIMESTAMP '2011-01-01', TIMESTAMP '2012-01-01', INTERVAL 30 MINUTE)");
+      for (var time = LocalDateTime.parse("2011-01-01T00:00");
+          time.getYear() == 2011;
+          time = time.plusMinutes(30)) {
+        Timestamp expected = Timestamp.valueOf(time);
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getObject(1))
+            .isEqualTo(expected.toLocalDateTime().equals(time) ? expected : time);
+      }
+    }
   }
 
   @Test
