@@ -1,4 +1,4 @@
-# K9, K10: the JDBC driver changes values before it sends them (open)
+# K9, K10: the JDBC driver changes values before it sends them
 
 Both come from the project's own tests of the driver ([sql-values.md](../sql-values.md)). Outside UTC it shifts times. It drops a timestamp's digits below a
 millisecond, the fraction or high bits of a number that is declared `BIGINT`, and a `BigDecimal`'s digits beyond a double.
@@ -31,9 +31,10 @@ A second attempt read the public sources, and checked the converters against the
 | Declare every number as a decimal | That converter casts to `BigDecimal`, so `setInt`, `setLong` and `setDouble` throw, which the docs promise to work |
 | Undo the offset on the server | `getHeaderAttributes` sends only the properties that the user has set, never the JVM's zone. Even with `timeZone` set, a value from the documented `setTimestamp` with a UTC `Calendar` has no offset, and would become wrong |
 
-A fix needs a changed driver. [docs/using/sql.md](../../docs/using/sql.md#parameters) has the exact forms.
+## Fix
 
-## Tests, expected to fail
+We ship [our own driver](../jdbc-driver.md), and `JdbcGuard` refuses these uses of Arrow's unless its URL declares them safe.
 
-In `SqlValuesTest`: `keepsInstantOfClientOutsideUtc`, `keepsMicrosecondsOfTimestampParameter`, `keepsFractionOfParameterThatIsDeclaredBigint` and
-`keepsDigitsOfDecimalParameterBeyondDouble`.
+## Tests
+
+`JdbcTimesTest` and `JdbcValuesTest` for our driver. For Arrow's, `refusesWhatTheUrlDoesNotDeclareSafe` and `refusesResultsThatTheDriverChangesInUtc` in `SqlValuesTest`.

@@ -23,6 +23,8 @@ A second independent test passed 2.0 to `//` through a subquery. Following names
 refusing every parameter beside a `//` would break right statements. So each `//` is replaced with `xor`, which binds only for integers, and a whole number
 is refused if an integer and a decimal in its place bind differently.
 
+Version 0.2.0 deleted these probes, since [our driver](../jdbc-driver.md) sends types. Arrow's needs a cast for every whole number whose type DuckDB does not infer.
+
 ## Tests
 
-In `SqlValuesTest`: `refusesValuesThatCanStandForSeveralLiterals`, `refusesWholeNumberThatSubqueryPassesToDivision` and `refusesWholeNumberOnlyIfItsTypeReachesDivision`.
+In `SqlValuesTest`: `refusesValuesThatCanStandForSeveralLiterals`, `refusesWholeNumberThatSubqueryPassesToDivision` and `refusesWholeNumberWithoutCastBesideDivision`.
