@@ -1,13 +1,15 @@
-"""The gateways of single nodes, for streams that are best read on a certain node."""
+"""Discovers the gateway of each node, for failover and for streams that are best read on one node."""
 
 from __future__ import annotations
 
+import math
 import threading
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 _DISCOVERY_INTERVAL_SECONDS = 30
+_DISCOVERY_RETRY_SECONDS = 2
 
 
 class _Gateways(Protocol):
@@ -22,7 +24,7 @@ class NodeDirectory:
     def __init__(self, pool: _Gateways) -> None:
         self._pool = pool
         self._endpoints_by_node_id: dict[str, str] = {}
-        self._next_discovery_time = 0.0
+        self._next_discovery_time = math.inf
         # An endpoint is absent until its first health check or failure.
         self._health_by_endpoint: dict[str, bool] = {}
 
@@ -32,6 +34,12 @@ class NodeDirectory:
         endpoints = {node["id"]: node["endpoint"] for node in cluster["nodes"] if node.get("endpoint")}
         self._endpoints_by_node_id = endpoints
         self._pool.add_endpoints(list(endpoints.values()))
+
+    def start_discovery_if_due(self) -> None:
+        """Refresh the endpoints in the background, so that a silent gateway delays no request."""
+        if time.monotonic() >= self._next_discovery_time:
+            self._next_discovery_time = time.monotonic() + _DISCOVERY_RETRY_SECONDS
+            threading.Thread(target=self._discover_nodes, name="foldlake-discovery", daemon=False).start()
 
     def find_endpoint(self, node_id: str) -> str | None:
         """Return the endpoint of a node, if that has passed a health check since its last failure."""
@@ -50,10 +58,7 @@ class NodeDirectory:
 
         Only the first check of a node is awaited, so an unreachable one delays a client once.
         """
-        if time.monotonic() >= self._next_discovery_time and (
-            cluster := self._pool.try_action("describe_cluster", b"{}")
-        ):
-            self.update_nodes(cluster)
+        self.start_discovery_if_due()
         first_checks = []
         for endpoint in map(self._endpoints_by_node_id.get, node_ids):
             is_healthy = endpoint is None or self._health_by_endpoint.get(endpoint)
@@ -64,6 +69,10 @@ class NodeDirectory:
                     first_checks.append(check)
         for check in first_checks:
             check.join()
+
+    def _discover_nodes(self) -> None:
+        if cluster := self._pool.try_action("describe_cluster", b"{}"):
+            self.update_nodes(cluster)
 
     def _check_health(self, endpoint: str) -> None:
         reply = self._pool.try_action("check_health", b"{}", endpoint)

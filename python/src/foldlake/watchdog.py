@@ -58,6 +58,7 @@ class Watchdog:
         if sys.is_finalizing():
             yield
             return
+        self._pool.nodes.start_discovery_if_due()
         wait = _Wait(time.monotonic(), cancel_call)
         with LOCK:
             monitor = self._monitors.get(endpoint)
@@ -135,6 +136,7 @@ class _Monitor(threading.Thread):
                 start_time = min((wait.start_time for wait in self.waits), default=now)
             if now - max(start_time, check_time) >= _SILENCE_SECONDS:
                 check_time = now
+                self._pool.nodes.start_discovery_if_due()
                 if successor := self._find_successor():
                     self._pool.leave_endpoint(self._endpoint, successor)
                     self._cancel_calls()
