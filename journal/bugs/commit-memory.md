@@ -23,6 +23,6 @@ Whole keys in the samples were rejected: 64 KiB for each block of a 2 GiB commit
 **Still open.** A `768m` node has no room for both images of a row above about 22 MiB, and refuses the update with `BACKPRESSURE`. The other commits of its round
 [are published](unreadable-file-fails-group.md). Compression is in place, so we tried to reserve two copies of the images instead of three. An idle node then updated rows of 27 and 32 MiB, but
 refused every uncompressed stream of those snapshots: both images are in one batch, which reserves up to 256 MiB of a heap of 260. A consumer that can never continue is worse
-than a refused commit, so that was undone. A fix must first send such a batch without decoding it. `test_updates_a_row_near_the_size_limit` is expected to fail.
+than a refused commit, so that was undone. A fix must first send such a batch without decoding it. `test_updates_a_row_near_the_size_limit` is expected to fail, strictly and only with that refusal, which must leave the row unchanged.
 
 **Tests.** `MemoryBoundTest.storesEachFileOfLargeBeforeImagesWithinAReservation`; the `test_updates_` and `test_commits_` cases of `test_memory_limits.py`; `NestedColumnWriterTest`.

@@ -13,7 +13,11 @@ gateway. Each node was killed, paused and cut off twice, also as leader and comm
 
 What remains is the time of a cold successor's first round on saturated machines, which needs work on speed.
 
-`test_promised_times.py` asserts the delivery time on newly started nodes (K28) and the time to the first commit after a kill or pause of each node (K29),
-through the Python client. The outcome depends on the machine's load, so these expected failures may pass, as they did on four cores without other traffic. Partitions and the Java client are not covered.
+The first tests of K28 and K29 were expected failures that were also allowed to pass, since their outcome depends on the machine's load. So they could not fail. Two checks replace them:
+
+| Check | Finds | Runs |
+|---|---|---|
+| `PromisedTimeScenarioTest`, in virtual time | A timeout, interval or round trip that breaks a time. The worst node took 0.56 s after a crash and 0.63 s after a pause or partition, with the simulation's model of elections | Always |
+| `test_promised_times.py`, with plain assertions on real processes | Also a cold JVM and the Python client's failover | With `-m benchmark`, on idle cores |
 
 K31 has no test: 3 billion rows at 400,000 changes a second took 64 cores for the nodes and 12 machines for the clients, which one machine cannot stand in for.

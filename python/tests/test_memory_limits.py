@@ -112,13 +112,21 @@ def test_updates_a_large_list(create_table, endpoint):
 
 
 @pytest.mark.xfail(
-    reason="STOP-3: a 768m node has no room for both images of a row near the limit, and refuses the update"
+    reason="a 768m node has no room for both images of a row near the limit, and refuses the update",
+    raises=foldlake.BackpressureError,
+    strict=True,
 )
 def test_updates_a_row_near_the_size_limit(create_table, endpoint):
     table = create_table(BINARY_SCHEMA, bucket_count=1)
-    table.upsert_rows(generate_rows([1], 32 * MIB))
+    old_row, new_row = (generate_rows([1], 32 * MIB) for _ in range(2))
+    table.upsert_rows(old_row)
     with foldlake.connect(endpoint, retry_timeout_seconds=1) as client:
-        client.open_table(table.name).upsert_rows(generate_rows([1], 32 * MIB))
+        try:
+            client.open_table(table.name).upsert_rows(new_row)
+        except foldlake.BackpressureError:
+            assert table.get_rows([1])["value"] == old_row["value"]
+            raise
+    assert table.get_rows([1])["value"] == new_row["value"]
 
 
 def test_deletes_a_large_row_of_a_partial_update_table(create_table):

@@ -1,4 +1,4 @@
-"""The times of docs/guarantees.md on newly started nodes. They are missed mostly on saturated machines."""
+"""The times of docs/guarantees.md on newly started nodes. On idle cores: `bin/test python -m benchmark`."""
 
 import signal
 import time
@@ -7,6 +7,8 @@ import pytest
 from conftest import Cluster
 
 NODE_COUNT = 3
+
+pytestmark = pytest.mark.benchmark
 
 
 @pytest.fixture(scope="module")
@@ -19,7 +21,6 @@ def cluster(tmp_path_factory):
         cluster.run_command("stop")
 
 
-@pytest.mark.xfail(reason="K28: delivery can take over 2 s on newly started nodes")
 def test_delivers_the_first_commit_within_2_seconds(table):
     snapshot_id = table.upsert_rows({"id": list(range(100_000)), "value": ["x" * 100] * 100_000}).snapshot_id
     start_seconds = time.monotonic()
@@ -27,7 +28,6 @@ def test_delivers_the_first_commit_within_2_seconds(table):
     assert time.monotonic() - start_seconds < 2
 
 
-@pytest.mark.xfail(reason="K29: commits can resume late after a kill or a pause")
 @pytest.mark.parametrize(("signal_number", "max_seconds"), [(signal.SIGKILL, 2), (signal.SIGSTOP, 3)])
 def test_resumes_commits_in_time(cluster, table, signal_number, max_seconds):
     durations = []

@@ -217,14 +217,19 @@ final class Scenario {
         .orElseThrow();
   }
 
-  /** Cuts a node off, and waits until another one is the committer. */
-  void deposeCommitter(SimulatedNode committer) {
+  /** Blocks every link from and to a node. */
+  void isolateNode(SimulatedNode isolated) {
     for (SimulatedNode node : cluster.getNodes()) {
-      if (!node.equals(committer)) {
-        cluster.getNetwork().blockLink(node.getAddress(), committer.getAddress());
-        cluster.getNetwork().blockLink(committer.getAddress(), node.getAddress());
+      if (!node.equals(isolated)) {
+        cluster.getNetwork().blockLink(node.getAddress(), isolated.getAddress());
+        cluster.getNetwork().blockLink(isolated.getAddress(), node.getAddress());
       }
     }
+  }
+
+  /** Cuts a node off, and waits until another one is the committer. */
+  void deposeCommitter(SimulatedNode committer) {
+    isolateNode(committer);
     cluster.waitUntil("the table has another committer", () -> !findCommitter().equals(committer));
   }
 
