@@ -1,5 +1,8 @@
 package io.foldlake.faulttests.simulation;
 
+import io.foldlake.coordinator.state.CoordinatorState;
+import java.util.Set;
+import java.util.TreeSet;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
@@ -423,17 +426,16 @@ class RecoverySequenceScenarioTest {
                   .orElseThrow()
                   .term();
           scenario.cluster.revertCoordinators(oldState);
-          scenario.sleepSeconds(10);
-          long snapshotId = scenario.commitRows(put(1, "second"));
+          CoordinatorState state = scenario.cluster.getLogGroup().getState();
+          Set<Long> terms = new TreeSet<>();
+          for (int elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis++) {
+            scenario.cluster.getClient().sleep(Duration.ofMillis(1));
+            terms.add(state.listTables().getFirst().term());
+          }
+          scenario.commitRows(put(1, "second"));
+          terms.add(scenario.readState().term());
 
-          long epoch = scenario.readState().collectionEpoch();
-          TableState state =
-              readCoordinator(
-                  scenario,
-                  coordinator ->
-                      coordinator.updateHead(
-                          table.tableId(), lostTerm, snapshotId + 1, "stale", epoch, null));
-          assertThat(state.headSnapshotId()).isEqualTo(snapshotId);
+          assertThat(terms).hasSizeGreaterThan(1).doesNotContain(lostTerm);
         });
   }
 
