@@ -1,10 +1,11 @@
 package io.foldlake.faulttests.simulation;
 
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.assertRefusal;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -141,8 +142,7 @@ class AbandonedHistoryScenarioTest {
           scenario.sleepSeconds(10);
 
           if (!areCoordinatorsOlder) {
-            RecoverySequenceScenarioTest.assertRefusal(
-                scenario, "have served tables without the changes");
+            assertRefusal(scenario, "have served tables without the changes");
             recoverTables(scenario, true);
           }
           assertThat(scanTable(scenario, SHARED)).containsOnlyKeys(1L, 2L);
@@ -212,8 +212,7 @@ class AbandonedHistoryScenarioTest {
           }
           scenario.sleepSeconds(40);
 
-          RecoverySequenceScenarioTest.assertRefusal(
-              scenario, "have served tables without the changes");
+          assertRefusal(scenario, "have served tables without the changes");
           recoverTables(scenario, true);
           scenario.cluster.cutPower();
           scenario.sleepSeconds(10);

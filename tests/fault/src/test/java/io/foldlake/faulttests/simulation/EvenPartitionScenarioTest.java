@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.simulation;
 
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +36,7 @@ class EvenPartitionScenarioTest {
           List<SimulatedNode> nodes = scenario.cluster.getNodes();
           List<String> names =
               IntStream.range(0, TABLE_COUNT).mapToObj(index -> "t" + index).toList();
-          names.forEach(name -> RecoveryScenarioTest.createTable(scenario, name));
+          names.forEach(name -> createTable(scenario, name));
           for (SimulatedNode first : nodes.subList(0, 2)) {
             for (SimulatedNode second : nodes.subList(2, 4)) {
               scenario.cluster.getNetwork().blockDataLink(first.getAddress(), second.getAddress());

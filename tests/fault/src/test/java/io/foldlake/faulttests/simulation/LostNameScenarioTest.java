@@ -1,8 +1,8 @@
 package io.foldlake.faulttests.simulation;
 
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

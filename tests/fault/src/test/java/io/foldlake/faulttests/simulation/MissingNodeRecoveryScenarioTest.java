@@ -1,11 +1,14 @@
 package io.foldlake.faulttests.simulation;
 
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
-import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.assertRefusal;
-import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.readHeadWallTime;
-import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.replaceStorageNodes;
+import static io.foldlake.faulttests.simulation.RecoverySteps.assertRefusal;
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.emptyDisks;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readHeadWallTime;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.replaceStorageNodes;
+import static io.foldlake.faulttests.simulation.RecoverySteps.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,7 +69,7 @@ class MissingNodeRecoveryScenarioTest {
             node.hashDurableObjects(tableId).keySet().forEach(node::removeCopy);
           }
           scenario.cluster.replaceCoordinators();
-          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          emptyDisks(scenario, 2);
           assertThat(recoverTables(scenario, true).getFirst().error()).contains("DATA_UNAVAILABLE");
 
           scenario.cluster.callGateway(
@@ -102,7 +105,7 @@ class MissingNodeRecoveryScenarioTest {
           scenario.cluster.replaceCoordinators();
           List<SimulatedDisk> missingDisks =
               nodes.stream().limit(2).map(SimulatedNode::getDisk).toList();
-          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          emptyDisks(scenario, 2);
           assertThat(recoverTables(scenario, true).getFirst().error()).contains("DATA_UNAVAILABLE");
           String otherId = createTable(scenario, "other");
           scenario.sleepSeconds(5);
@@ -116,7 +119,7 @@ class MissingNodeRecoveryScenarioTest {
               .hasMessageContainingAll(
                   "INVALID_ARGUMENT", "table=" + SimulatedTable.NAME + " would move by shift_ms=");
           if (!acceptsShift) {
-            RecoveryScenarioTest.callService(
+            callService(
                 scenario,
                 service -> {
                   service.getCoordinator().dropTable(otherId);
@@ -145,7 +148,7 @@ class MissingNodeRecoveryScenarioTest {
           byte[] oldState = copyCoordinatorState(scenario);
           createTable(scenario, "later");
           scenario.cluster.revertCoordinators(oldState);
-          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          emptyDisks(scenario, 2);
           for (int restartCount = 0; restartCount < 2; restartCount++) {
             scenario.sleepSeconds(10);
             assertRefusal(scenario, "[n0, n1]");
@@ -169,7 +172,7 @@ class MissingNodeRecoveryScenarioTest {
           scenario.cluster.getLogGroup().getState().restoreSnapshot(oldState);
           scenario.sleepSeconds(10);
 
-          assertThat(RecoveryScenarioTest.scanTable(scenario, "later")).hasSize(1);
+          assertThat(scanTable(scenario, "later")).hasSize(1);
         });
   }
 

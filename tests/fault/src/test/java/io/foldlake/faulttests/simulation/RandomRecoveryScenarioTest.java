@@ -1,9 +1,10 @@
 package io.foldlake.faulttests.simulation;
 
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,10 +101,7 @@ class RandomRecoveryScenarioTest {
 
   private void createTable() {
     String name = findUnusedName();
-    tables.put(
-        name,
-        new ModelTable(
-            RecoveryScenarioTest.createTable(scenario, name), new TreeMap<>(Map.of(1L, name))));
+    tables.put(name, new ModelTable(RecoverySteps.createTable(scenario, name), new TreeMap<>(Map.of(1L, name))));
   }
 
   private void commitRow() {
@@ -176,7 +174,7 @@ class RandomRecoveryScenarioTest {
     scenario.cluster.waitUntil(
         "the tables are recovered",
         () -> {
-          assertThat(RecoveryScenarioTest.recoverTables(scenario, false))
+          assertThat(recoverTables(scenario, false))
               .extracting(RecoveryReport::error)
               .containsOnlyNulls();
           return true;

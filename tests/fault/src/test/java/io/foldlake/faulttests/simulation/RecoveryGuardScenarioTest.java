@@ -1,10 +1,12 @@
 package io.foldlake.faulttests.simulation;
 
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.emptyDisks;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.replaceStorageNodes;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,10 +35,10 @@ class RecoveryGuardScenarioTest {
     runScenario(
         Map.of(),
         scenario -> {
-          RecoverySequenceScenarioTest.replaceStorageNodes(scenario)
+          replaceStorageNodes(scenario)
               .forEach(node -> node.crashNode(true, Duration.ofSeconds(30)));
           scenario.cluster.replaceCoordinators();
-          RecoveryScenarioTest.emptyDisks(scenario, 3);
+          emptyDisks(scenario, 3);
           scenario.sleepSeconds(10);
 
           assertThatThrownBy(() ->
@@ -158,7 +160,7 @@ class RecoveryGuardScenarioTest {
           } else {
             scenario.cluster.replaceCoordinators();
           }
-          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          emptyDisks(scenario, 2);
           try {
             assertThat(recoverTables(scenario, true))
                 .singleElement()

@@ -1,5 +1,12 @@
 package io.foldlake.faulttests.simulation;
 
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.emptyDisks;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
@@ -11,17 +18,13 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
-import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.RecoveryReport;
-import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.server.api.TableService;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -448,49 +451,5 @@ class RecoveryScenarioTest {
           assertThat(tables).hasSize(1);
           scenario.sleepSeconds(12);
         });
-  }
-
-  static byte[] copyCoordinatorState(Scenario scenario) {
-    return scenario.cluster.getLogGroup().getState().encodeSnapshot();
-  }
-
-  static void emptyDisks(Scenario scenario, int nodeCount) {
-    scenario.cluster.getNodes().stream()
-        .limit(nodeCount)
-        .forEach(node -> node.replaceDisk(new SimulatedDisk(scenario.cluster.getLoop())));
-  }
-
-  static List<RecoveryReport> recoverTables(Scenario scenario, boolean allowsMissingNodes) {
-    scenario.sleepSeconds(10);
-    return callService(scenario, service -> service.recoverTables(false, allowsMissingNodes));
-  }
-
-  /** Creates a table with one row, whose value is the table's name. */
-  static String createTable(Scenario scenario, String name) {
-    return callService(
-        scenario,
-        service -> {
-          var table = service.createTable(name, Scenario.TABLE.createDefinition(1, Map.of()));
-          Futures.join(Scenario.TABLE.submitCommit(table, null, 0, List.of(put(1, name))));
-          return table.getTableId();
-        });
-  }
-
-  static Map<Long, String> scanTable(Scenario scenario, String name) {
-    return callService(
-        scenario,
-        service -> {
-          try (SnapshotReader reader = service.openTable(name, null).openSnapshot(null)) {
-            return Scenario.TABLE.scanRows(reader);
-          }
-        });
-  }
-
-  static <T> T readCoordinator(Scenario scenario, Function<Coordinator, T> request) {
-    return callService(scenario, service -> request.apply(service.getCoordinator()));
-  }
-
-  static <T> T callService(Scenario scenario, Function<TableService, T> request) {
-    return scenario.cluster.callGateway(scenario.cluster.chooseNode(), request);
   }
 }

@@ -1,14 +1,15 @@
 package io.foldlake.faulttests.simulation;
 
-import io.foldlake.coordinator.state.CoordinatorState;
-import java.util.Set;
-import java.util.TreeSet;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
-import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.assertRefusal;
+import static io.foldlake.faulttests.simulation.RecoverySteps.callService;
+import static io.foldlake.faulttests.simulation.RecoverySteps.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoverySteps.createTable;
+import static io.foldlake.faulttests.simulation.RecoverySteps.emptyDisks;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoverySteps.readHeadWallTime;
+import static io.foldlake.faulttests.simulation.RecoverySteps.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySteps.replaceStorageNodes;
+import static io.foldlake.faulttests.simulation.RecoverySteps.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
+import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.server.api.TableHandle;
@@ -27,7 +29,9 @@ import io.foldlake.server.api.TableService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -452,7 +456,7 @@ class RecoverySequenceScenarioTest {
           scenario.sleepSeconds(4);
           scenario.cluster.callGateway(nodes.getFirst(), service -> commitKey(service, 2));
           scenario.cluster.revertCoordinators(oldState);
-          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          emptyDisks(scenario, 2);
           scenario.sleepSeconds(20);
 
           assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L);
@@ -469,7 +473,7 @@ class RecoverySequenceScenarioTest {
           scenario.sleepSeconds(12);
           scenario.cluster.getNodes().getLast().crashNode(true, Duration.ofSeconds(5));
           scenario.cluster.cutPower();
-          RecoveryScenarioTest.emptyDisks(scenario, 1);
+          emptyDisks(scenario, 1);
           scenario.sleepSeconds(20);
 
           assertThat(listPossibleLosses(scenario)).isEmpty();
@@ -771,30 +775,11 @@ class RecoverySequenceScenarioTest {
         });
   }
 
-  /** Adds three nodes and drains all others. Returns the added ones. */
-  static List<SimulatedNode> replaceStorageNodes(Scenario scenario) {
-    List<SimulatedNode> formerNodes = List.copyOf(scenario.cluster.getNodes());
-    for (int index = 0; index < SimulatedCluster.REPLICA_COUNT; index++) {
-      scenario.cluster.addNode();
-    }
-    scenario.sleepSeconds(5);
-    scenario.callCoordinator((coordinator, _) ->
-        formerNodes.forEach(node -> coordinator.setNodeDraining(node.getNodeId(), true)));
-    scenario.sleepSeconds(30);
-    return scenario.cluster.getNodes().stream().skip(formerNodes.size()).toList();
-  }
-
   private static List<SimulatedNode> findCatalogHolders(Scenario scenario) {
     List<String> nodeIds = scenario.cluster.chooseNode().getStore().getReplicaNodeIds("catalog", 1);
     return scenario.cluster.getNodes().stream()
         .filter(node -> nodeIds.contains(node.getNodeId()))
         .toList();
-  }
-
-  static void assertRefusal(Scenario scenario, String expectedCause) {
-    SimulatedNode gateway = scenario.cluster.getNodes().getFirst();
-    assertThatThrownBy(() -> scenario.callTable(gateway, TableHandle::readHead))
-        .hasMessageContainingAll("TEMPORARILY_REFUSED", expectedCause);
   }
 
   /** Commits to {@link #OTHER}, and returns the manifest's name once every replica has it. */
@@ -814,14 +799,5 @@ class RecoverySequenceScenarioTest {
     return readCoordinator(scenario, Coordinator::listTables).stream()
         .map(TableState::tableName)
         .toList();
-  }
-
-  static long readHeadWallTime(Scenario scenario) {
-    long timeMillis =
-        scenario.queryTable(table -> table.readHead().snapshot().getTimestampMillis());
-    return readCoordinator(scenario, Coordinator::getClusterStatus)
-        .view()
-        .clockSteps()
-        .convertToWallTime(timeMillis);
   }
 }
