@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -73,101 +74,122 @@ public record TableState(
    */
   public static final long RECOVERY_TERM_GAP = 1_000_000;
 
-  public TableState replaceName(String newName) {
-    return new TableState(
-        tableId,
-        newName,
-        definition,
-        createdAtMillis,
-        committerNodeId,
-        term,
-        headSnapshotId,
-        headManifest,
+  /** The parts group the fields, which the stored formats and the messages keep in one map. */
+  public TableState(TableIdentity identity, TableHead head, RetentionState retention) {
+    this(
+        identity.tableId,
+        identity.tableName,
+        identity.definition,
+        identity.createdAtMillis,
+        head.committerNodeId,
+        head.term,
+        head.snapshotId,
+        head.manifestName,
+        retention.snapshotFloor,
+        retention.changelogFloor,
+        retention.collectionEpoch,
+        retention.orphanFloor,
+        retention.consumers,
+        retention.tags,
+        identity.maxDroppedSnapshotId,
+        identity.renameCount,
+        head.timestampFloor,
+        retention.deletionVersion,
+        retention.pinnedSnapshotIds,
+        head.unconfirmedReason);
+  }
+
+  /** What only a creation or a rename changes. */
+  public record TableIdentity(
+      String tableId,
+      String tableName,
+      byte[] definition,
+      long createdAtMillis,
+      long maxDroppedSnapshotId,
+      long renameCount) {}
+
+  /** The latest snapshot, and the conditions for the next one. */
+  public record TableHead(
+      @Nullable String committerNodeId,
+      long term,
+      long snapshotId,
+      @Nullable String manifestName,
+      long timestampFloor,
+      @Nullable String unconfirmedReason) {
+    public static final TableHead INITIAL = new TableHead(null, 0, 0, null, 0, null);
+  }
+
+  /** What decides which snapshots and objects can be deleted. */
+  public record RetentionState(
+      long snapshotFloor,
+      long changelogFloor,
+      long collectionEpoch,
+      long orphanFloor,
+      SortedMap<String, ConsumerPosition> consumers,
+      SortedMap<String, Long> tags,
+      long deletionVersion,
+      List<Long> pinnedSnapshotIds) {
+    public static final RetentionState INITIAL =
+        new RetentionState(
+            0, 0, 0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), 0, List.of());
+  }
+
+  public TableIdentity getIdentity() {
+    return new TableIdentity(
+        tableId, tableName, definition, createdAtMillis, maxDroppedSnapshotId, renameCount);
+  }
+
+  public TableHead getHead() {
+    return new TableHead(
+        committerNodeId, term, headSnapshotId, headManifest, timestampFloor, unconfirmedReason);
+  }
+
+  public RetentionState getRetention() {
+    return new RetentionState(
         snapshotFloor,
         changelogFloor,
         collectionEpoch,
         orphanFloor,
         consumers,
         tags,
-        maxDroppedSnapshotId,
-        renameCount + 1,
-        timestampFloor,
         deletionVersion,
-        pinnedSnapshotIds,
-        unconfirmedReason);
+        pinnedSnapshotIds);
+  }
+
+  public TableState replaceName(String newName) {
+    var identity =
+        new TableIdentity(
+            tableId, newName, definition, createdAtMillis, maxDroppedSnapshotId, renameCount + 1);
+    return new TableState(identity, getHead(), getRetention());
   }
 
   /** Returns this state with {@code epoch} as its collection epoch and its orphan floor. */
   public TableState startEpoch(long epoch) {
-    return new TableState(
-        tableId,
-        tableName,
-        definition,
-        createdAtMillis,
-        committerNodeId,
-        term,
-        headSnapshotId,
-        headManifest,
-        snapshotFloor,
-        changelogFloor,
-        epoch,
-        epoch,
-        consumers,
-        tags,
-        maxDroppedSnapshotId,
-        renameCount,
-        timestampFloor,
-        deletionVersion,
-        pinnedSnapshotIds,
-        unconfirmedReason);
+    var retention =
+        new RetentionState(
+            snapshotFloor,
+            changelogFloor,
+            epoch,
+            epoch,
+            consumers,
+            tags,
+            deletionVersion,
+            pinnedSnapshotIds);
+    return new TableState(getIdentity(), getHead(), retention);
   }
 
   public TableState raiseMaxDroppedSnapshotId(long snapshotId) {
-    return new TableState(
-        tableId,
-        tableName,
-        definition,
-        createdAtMillis,
-        committerNodeId,
-        term,
-        headSnapshotId,
-        headManifest,
-        snapshotFloor,
-        changelogFloor,
-        collectionEpoch,
-        orphanFloor,
-        consumers,
-        tags,
-        Math.max(maxDroppedSnapshotId, snapshotId),
-        renameCount,
-        timestampFloor,
-        deletionVersion,
-        pinnedSnapshotIds,
-        unconfirmedReason);
+    long maxSnapshotId = Math.max(maxDroppedSnapshotId, snapshotId);
+    var identity =
+        new TableIdentity(
+            tableId, tableName, definition, createdAtMillis, maxSnapshotId, renameCount);
+    return new TableState(identity, getHead(), getRetention());
   }
 
   public TableState markUnconfirmed(String reason) {
-    return new TableState(
-        tableId,
-        tableName,
-        definition,
-        createdAtMillis,
-        committerNodeId,
-        term,
-        headSnapshotId,
-        headManifest,
-        snapshotFloor,
-        changelogFloor,
-        collectionEpoch,
-        orphanFloor,
-        consumers,
-        tags,
-        maxDroppedSnapshotId,
-        renameCount,
-        timestampFloor,
-        deletionVersion,
-        pinnedSnapshotIds,
-        reason);
+    var head =
+        new TableHead(committerNodeId, term, headSnapshotId, headManifest, timestampFloor, reason);
+    return new TableState(getIdentity(), head, getRetention());
   }
 
   /** Returns this state. Throws TEMPORARILY_REFUSED if the table is not served. */
@@ -185,27 +207,8 @@ public record TableState(
 
   /** Returns this state with a confirmed head, in a term that has no committer yet. */
   public TableState startTerm(long newTerm, long snapshotId, @Nullable String manifestName) {
-    return new TableState(
-        tableId,
-        tableName,
-        definition,
-        createdAtMillis,
-        null,
-        newTerm,
-        snapshotId,
-        manifestName,
-        snapshotFloor,
-        changelogFloor,
-        collectionEpoch,
-        orphanFloor,
-        consumers,
-        tags,
-        maxDroppedSnapshotId,
-        renameCount,
-        timestampFloor,
-        deletionVersion,
-        pinnedSnapshotIds,
-        null);
+    var head = new TableHead(null, newTerm, snapshotId, manifestName, timestampFloor, null);
+    return new TableState(getIdentity(), head, getRetention());
   }
 
   /**

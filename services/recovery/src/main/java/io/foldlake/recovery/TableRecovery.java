@@ -4,6 +4,8 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
+import io.foldlake.coordinator.TableState.RetentionState;
+import io.foldlake.coordinator.TableState.TableHead;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerContext;
@@ -373,31 +375,21 @@ final class TableRecovery {
                 && position.snapshotId() >= changelogFloor
                 && isComplete(head, headId, headId, List.of(position.snapshotId())),
             position.owner()));
+    long maxTerm =
+        candidates.stream().mapToLong(each -> each.attempt().term()).reduce(copy.term(), Math::max);
+    long term = LostCounters.skipLostValues(context.scheduler(), maxTerm);
     return new TableState(
-        copy.tableId(),
-        copy.tableName(),
-        copy.definition(),
-        copy.createdAtMillis(),
-        null,
-        LostCounters.skipLostValues(
-            context.scheduler(),
-            candidates.stream()
-                .mapToLong(each -> each.attempt().term())
-                .reduce(copy.term(), Math::max)),
-        headId,
-        head.getManifestName(),
-        snapshotFloor,
-        changelogFloor,
-        objects.findMaxEpoch(copy.collectionEpoch()) + 1,
-        copy.orphanFloor(),
-        consumers,
-        tags,
-        copy.maxDroppedSnapshotId(),
-        copy.renameCount(),
-        copy.timestampFloor(),
-        copy.deletionVersion(),
-        List.of(),
-        null);
+        copy.getIdentity(),
+        new TableHead(null, term, headId, head.getManifestName(), copy.timestampFloor(), null),
+        new RetentionState(
+            snapshotFloor,
+            changelogFloor,
+            objects.findMaxEpoch(copy.collectionEpoch()) + 1,
+            copy.orphanFloor(),
+            consumers,
+            tags,
+            copy.deletionVersion(),
+            List.of()));
   }
 
   /** Returns the manifests that can have been published after the copy, the latest first. */

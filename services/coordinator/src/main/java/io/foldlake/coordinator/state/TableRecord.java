@@ -10,6 +10,9 @@ import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
+import io.foldlake.coordinator.TableState.RetentionState;
+import io.foldlake.coordinator.TableState.TableHead;
+import io.foldlake.coordinator.TableState.TableIdentity;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -71,9 +74,7 @@ final class TableRecord {
   private final DeletionVersions deletions;
   private List<Long> pinnedSnapshotIds;
   private long timestampFloor;
-  private String tableName;
-  private long renameCount;
-  private long maxDroppedSnapshotId;
+  private TableIdentity identity;
   private @Nullable String committerNodeId;
   private long term;
   private long headSnapshotId;
@@ -100,9 +101,7 @@ final class TableRecord {
     pinnedSnapshotIds = listPinnedSnapshotIds(pins);
     deletions = new DeletionVersions(image.deletions(), initialState.deletionVersion());
     timestampFloor = initialState.timestampFloor();
-    tableName = image.state().tableName();
-    renameCount = initialState.renameCount();
-    maxDroppedSnapshotId = image.state().maxDroppedSnapshotId();
+    identity = initialState.getIdentity();
     committerNodeId = initialState.committerNodeId();
     term = initialState.term();
     headSnapshotId = initialState.headSnapshotId();
@@ -121,28 +120,15 @@ final class TableRecord {
 
   static TableRecord createTable(
       Command.CreateTable command, long maxDroppedSnapshotId, long timeMillis, long version) {
-    TableState state =
-        new TableState(
+    var identity =
+        new TableIdentity(
             command.tableId(),
             command.tableName(),
             command.definition(),
             timeMillis,
-            null,
-            0,
-            0,
-            null,
-            0,
-            0,
-            0,
-            0,
-            new TreeMap<>(),
-            new TreeMap<>(),
             maxDroppedSnapshotId,
-            0,
-            0,
-            0,
-            List.of(),
-            null);
+            0);
+    var state = new TableState(identity, TableHead.INITIAL, RetentionState.INITIAL);
     return new TableRecord(
         new Image(state, new TreeMap<>(), version, version, TableAssignment.NEVER_MILLIS));
   }
@@ -210,40 +196,36 @@ final class TableRecord {
 
   /** {@code maxSnapshotId} bounds the ids that other tables have issued under {@code newName}. */
   void renameTable(String newName, long maxSnapshotId, long version) {
-    tableName = newName;
-    renameCount++;
-    maxDroppedSnapshotId = Math.max(maxDroppedSnapshotId, maxSnapshotId);
+    identity =
+        getState().replaceName(newName).raiseMaxDroppedSnapshotId(maxSnapshotId).getIdentity();
     markChanged(version);
   }
 
   TableState getState() {
     return new TableState(
-        initialState.tableId(),
-        tableName,
-        initialState.definition(),
-        initialState.createdAtMillis(),
-        committerNodeId,
-        term,
-        headSnapshotId,
-        headManifest,
-        snapshotFloor,
-        changelogFloor,
-        collectionEpoch,
-        orphanFloor,
-        consumers,
-        tags,
-        maxDroppedSnapshotId,
-        renameCount,
-        timestampFloor,
-        deletions.getLatestVersion(),
-        pinnedSnapshotIds,
-        initialState.unconfirmedReason());
+        identity,
+        new TableHead(
+            committerNodeId,
+            term,
+            headSnapshotId,
+            headManifest,
+            timestampFloor,
+            initialState.unconfirmedReason()),
+        new RetentionState(
+            snapshotFloor,
+            changelogFloor,
+            collectionEpoch,
+            orphanFloor,
+            consumers,
+            tags,
+            deletions.getLatestVersion(),
+            pinnedSnapshotIds));
   }
 
   TableAssignment getAssignment() {
     return new TableAssignment(
         initialState.tableId(),
-        tableName,
+        identity.tableName(),
         committerNodeId,
         term,
         initialState.unconfirmedReason() != null
@@ -356,7 +338,7 @@ final class TableRecord {
     if (command.term() != term
         || command.snapshotId() != headSnapshotId + 1
         || command.minimumEpoch() < orphanFloor
-        || isOutdated(command.expectedRenameCount(), renameCount)) {
+        || isOutdated(command.expectedRenameCount(), identity.renameCount())) {
       return false;
     }
     headSnapshotId = command.snapshotId();
@@ -570,7 +552,8 @@ final class TableRecord {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "Tag %s of table %s already names snapshotId=%d, not %d"
-              .formatted(command.tagName(), tableName, taggedSnapshotId, command.snapshotId()));
+              .formatted(
+                  command.tagName(), identity.tableName(), taggedSnapshotId, command.snapshotId()));
     }
     return createNameOutcome(true, tagVersion);
   }
@@ -584,13 +567,13 @@ final class TableRecord {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "snapshotId=%d of table %s is below %s=%d"
-              .formatted(snapshotId, tableName, floorName, floor));
+              .formatted(snapshotId, identity.tableName(), floorName, floor));
     }
     if (snapshotId > headSnapshotId) {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_NOT_FOUND,
           "snapshotId=%d of table %s is after headSnapshotId=%d"
-              .formatted(snapshotId, tableName, headSnapshotId));
+              .formatted(snapshotId, identity.tableName(), headSnapshotId));
     }
   }
 

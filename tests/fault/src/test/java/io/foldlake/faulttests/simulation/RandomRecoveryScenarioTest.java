@@ -101,7 +101,9 @@ class RandomRecoveryScenarioTest {
 
   private void createTable() {
     String name = findUnusedName();
-    tables.put(name, new ModelTable(RecoverySteps.createTable(scenario, name), new TreeMap<>(Map.of(1L, name))));
+    tables.put(
+        name,
+        new ModelTable(RecoverySteps.createTable(scenario, name), new TreeMap<>(Map.of(1L, name))));
   }
 
   private void commitRow() {
