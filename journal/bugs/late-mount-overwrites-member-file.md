@@ -21,3 +21,7 @@ is not noticed.
 
 **Tests:** `FailedLogTest.keepsTheMemberFileOfAnotherCluster`, `DataDirectoriesTest.refusesChangesInADirectoryOfAnotherSet` and
 `ClusterLifecycleTest.exitsOnceItsDirectoryHoldsAnotherIdentity`.
+
+**Later: elections.** `FailedLogTest.storesNoVoteInTheDirectoryOfAnotherCluster` confirmed that an election rewrote the mounted vote file. A member now compares the cluster id
+before it handles a Raft request or reply, for one read of a small file each. A mount between that read and the write still gets through, and so does a leader
+that begins a segment or takes a snapshot before it has noticed. Initializing directories by a command would close both, but changes every deployment, and was not built.

@@ -22,3 +22,10 @@ no longer start on an emptied prefix.
 **Limit.** If no other worker or gateway answers, a server passes that has a copy of the prefix, or a catalog copy that d310476 wrote there. So does any server while the cluster has no table.
 
 **Tests.** `S3EndpointTest.refusesAnotherServerThanThatOfARunningNode` and `refusesAServerWithoutTheClusterWhenNoOtherNodeRuns`.
+
+## Later: a copy of the prefix
+
+A copy has the cluster's marker, so it passed whenever no peer answered. A node that can store its probe now waits for one registered peer, and ignores replies
+with another cluster id or node id. Requiring every live peer was rejected: one node with a broken endpoint would then stop all others after a full restart.
+The price is that the last running worker or gateway, once restarted, waits until another starts or the others are removed.
+Test: `S3EndpointTest.waitsForAPeerOfItsClusterUntilThatIsRemoved`.
