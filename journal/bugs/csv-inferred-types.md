@@ -16,4 +16,6 @@ The cost: an unpadded title such as `Sorted by city, id` above a file with tabs 
 
 **Not changed.** Outside the key, `1.1` and `1.10` are one number, and `1,234,567` is a number: quantities are far more common than versions and lists of that form.
 
+**Cost.** Creating a table from 3 million rows of two columns took 4.1 and 4.1 s, against 3.3 and 3.6 s, alternately on three cores.
+
 **Tests.** `TextParsingTest`.

@@ -32,6 +32,19 @@ I had expected `integer[]` to be safe, and the null in `sequence` to identify an
 A TOAST `numeric` in the double mode looks like a `float8` that was set to null. An empty table's snapshot has no event. A filtered snapshot before the first streamed
 commit looks like a whole one, unless the signal table's event is in the input. The manual gives the remedy for each.
 
+## Cost
+
+One node and the import shared three cores of a busy machine. Times include the start-up.
+
+| Input, 4 columns | 0.1.0 | Now |
+|---|---|---|
+| 300,000 inserts, alternately | 5.7, 4.6, 5.1 s | 4.7, 4.0, 4.3 s. Commits now overlap with parsing; the lookups were not timed apart |
+| A shift of those 300,000 keys | Wrong | 13.7 s |
+| A snapshot of 3 million rows into an empty table | Not run | 25.4 s |
+| A second one that lacks 300,000 of them | Wrong | 28.7 s |
+
+The first version looked up the row of every delete with a null, which can be far larger than its event, and none for a displaced key in a later batch, which lost a delete in a replay.
+
 ## Tests
 
 `DebeziumPostgresTest` runs Debezium on PostgreSQL and compares with the source table. Build with `bin/test -Pengines -pl :foldlake-engine-debezium`, and pass

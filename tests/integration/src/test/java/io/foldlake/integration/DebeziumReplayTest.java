@@ -132,6 +132,23 @@ class DebeziumReplayTest extends DebeziumEventTest {
         .hasMessageContainingAll("line=1", "DEFERRABLE");
   }
 
+  /**
+   * The replayed insert displaces the row's own later state, and a long blank line ends the batch.
+   */
+  @Test
+  void deletesARowWhoseInsertAndUpdateAreRepeatedInAnEarlierBatch() throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRow(1, "a", "[1]");
+    source.updateRow(1, true, false);
+    source.deleteRow(1);
+    source.events.replaceAll(event -> event.replace("sequence", "file").replace("txId", "row"));
+    Table table = createTable("own_later_state");
+    importEvents(table, source.events.subList(0, 2));
+    source.events.add(2, " ".repeat(9 << 20));
+    importEvents(table, source.events);
+    assertRows(table, source);
+  }
+
   /** Adding a column with a default to the source changes its rows without an event. */
   @Test
   void deletesARowWhoseBeforeImageHasChangedWithoutAnEvent() throws IOException {

@@ -69,6 +69,10 @@ final class DuplicateKeys {
     hasUnknownRows = false;
   }
 
+  boolean hasDisplacedRow(DebeziumChange change) {
+    return rowCount > 0 && rowHashesByKeyHash.containsKey(TargetTable.hashValues(change.key()));
+  }
+
   private void addRow(long keyHash, long rowHash) {
     if (rowCount == MAX_ROW_COUNT) {
       hasUnknownRows = true;

@@ -13,10 +13,9 @@ import io.foldlake.transfer.value.ValueParser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 
@@ -193,17 +192,32 @@ public final class EventApplier {
 
   /** Looks up the keys of the changes that depend on their previous row. */
   private void lookUpRows(List<List<DebeziumChange>> decoded) {
-    Set<List<@Nullable String>> seenKeys = new HashSet<>();
-    rowsByKey =
-        target.lookUpRows(
-            decoded.stream()
-                .flatMap(List::stream)
-                .filter(change ->
-                    change.kind() == Kind.INSERT
-                        || !change.unavailableColumns().isEmpty()
-                        || !change.absentFields().isEmpty())
-                .filter(change -> seenKeys.add(change.key()))
-                .toList());
+    List<DebeziumChange> changes = decoded.stream().flatMap(List::stream).toList();
+    Map<List<@Nullable String>, DebeziumChange> requestsByKey = new LinkedHashMap<>();
+    for (int index = 0; index < changes.size(); index++) {
+      DebeziumChange change = changes.get(index);
+      if (needsPreviousRow(change, index + 1 < changes.size() ? changes.get(index + 1) : null)) {
+        requestsByKey.putIfAbsent(change.key(), change);
+      }
+    }
+    rowsByKey = target.lookUpRows(List.copyOf(requestsByKey.values()));
+  }
+
+  private boolean needsPreviousRow(DebeziumChange change, @Nullable DebeziumChange next) {
+    if (change.kind() == Kind.INSERT
+        || duplicateKeys.hasDisplacedRow(change)
+        || repeatedDuplicateKeys.hasDisplacedRow(change)) {
+      return true;
+    }
+    // A deleted row can be far larger than its event, and only a key change needs it.
+    if (change.isDelete()
+        && next != null
+        && next.kind() != Kind.READ
+        && (next.kind() != Kind.INSERT
+            || !next.event().source().path("lsn").equals(change.event().source().path("lsn")))) {
+      return false;
+    }
+    return !change.unavailableColumns().isEmpty() || !change.absentFields().isEmpty();
   }
 
   private boolean finishSnapshot(DebeziumEvent event) {
