@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +85,7 @@ final class Committer {
             head,
             settings.largeCommitBytes());
     pipeline = new PreparePipeline(context, counters, term, assignment);
-    publisher = new SnapshotPublisher(context.coordinator(), table.snapshotLog(), term);
+    publisher = new SnapshotPublisher(scheduler, context.coordinator(), table.snapshotLog(), term);
     timestamps = new SnapshotTimestamps(context, state, head);
     maintenance =
         new TableMaintenance(
@@ -175,7 +178,7 @@ final class Committer {
   }
 
   private void runIteration() {
-    CompletableFuture<Void> wakeup = term.renewWakeup();
+    CompletableFuture<Void> wakeup = term.getWakeup().renewSignal();
     setWaitingForMemory(true);
     long waitNanos =
         table
@@ -300,10 +303,22 @@ final class Committer {
         && sequencer.hasPendingCommits()) {
       counters.addCount("delayed_groups", 1);
     }
-    PrepareOutcome outcome = pipeline.prepareGroup(head, group);
     assignment.recordReaderCount(sessions.getMaxReaderCount());
-    finishRound(head, group, outcome);
+    pipeline.addRound(head, group);
+    finishRound(head, group, awaitResult(() -> pipeline.pollOldestRound(head)));
+    pipeline.removeOldestRound();
     sequencer.finishGroup(group);
+  }
+
+  private <T> T awaitResult(Supplier<@Nullable T> pollResult) {
+    while (true) {
+      CompletableFuture<Void> signal = term.getWakeup().renewSignal();
+      T result = pollResult.get();
+      if (result != null) {
+        return result;
+      }
+      scheduler.await(signal, PrepareRound.CHECK_INTERVAL);
+    }
   }
 
   private void finishRound(Snapshot head, CommitGroup group, PrepareOutcome outcome) {
@@ -335,9 +350,12 @@ final class Committer {
             prepared.changelogFiles(),
             group.createWriterCommits(),
             group.getNewDefinition());
-    SnapshotPublisher.Outcome outcome =
-        publisher.publishSnapshot(
+    CompletableFuture<SnapshotPublisher.Outcome> publication =
+        publisher.startPublication(
             head, delta, group.getCommits(), group.findRequiredRenameCount(), timer);
+    var _ = publication.whenComplete((_, _) -> term.wakeCommitter());
+    SnapshotPublisher.Outcome outcome =
+        awaitResult(() -> publication.isDone() ? Futures.join(publication) : null);
     switch (outcome) {
       case SnapshotPublisher.Published(Snapshot snapshot, TableState state) -> {
         areOwnersChosen = true;

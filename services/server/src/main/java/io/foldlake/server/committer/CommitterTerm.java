@@ -3,7 +3,6 @@ package io.foldlake.server.committer;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.coordinator.TableState;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -13,7 +12,7 @@ final class CommitterTerm {
   private final Supplier<String> tableName;
   private final Supplier<TableState> stateReader;
   private final AtomicReference<TableState> latestState;
-  private volatile CompletableFuture<Void> wakeup = new CompletableFuture<>();
+  private final Wakeup wakeup = new Wakeup();
   private volatile boolean isStopping;
 
   /**
@@ -77,13 +76,10 @@ final class CommitterTerm {
   }
 
   void wakeCommitter() {
-    wakeup.complete(null);
+    wakeup.wakeTask();
   }
 
-  /** Returns the future that later calls of {@link #wakeCommitter} complete. */
-  CompletableFuture<Void> renewWakeup() {
-    CompletableFuture<Void> renewed = new CompletableFuture<>();
-    wakeup = renewed;
-    return renewed;
+  Wakeup getWakeup() {
+    return wakeup;
   }
 }

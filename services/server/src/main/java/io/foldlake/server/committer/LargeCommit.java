@@ -112,15 +112,22 @@ final class LargeCommit {
 
   private PrepareOutcome runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
     long startNanos = context.scheduler().getNanoTime();
-    PrepareOutcome result =
-        new PrepareRound(
-                context,
-                assignment,
-                state,
-                base,
-                List.of(commit),
-                new OwnerProtocol.LargeCommitRound(preparationId, isLast))
-            .prepareBuckets(commit.getBuckets(), isStopping);
+    var wakeup = new Wakeup();
+    var requests =
+        new PrepareRequests(
+            context,
+            state,
+            base,
+            List.of(commit),
+            new OwnerProtocol.LargeCommitRound(preparationId, isLast));
+    CompletableFuture<Void> signal = wakeup.renewSignal();
+    var round = new PrepareRound(assignment, base, requests, commit.getBuckets(), wakeup);
+    PrepareOutcome result;
+    do {
+      context.scheduler().await(signal, PrepareRound.CHECK_INTERVAL);
+      signal = wakeup.renewSignal();
+      result = round.pollOutcome(isStopping.getAsBoolean());
+    } while (result == null);
     LOG.info(
         "prepared a commit of sizeBytes={} against snapshotId={} of table={} in durationMillis={}; isLastRound={}",
         commit.getDescriptor().sizeBytes(),

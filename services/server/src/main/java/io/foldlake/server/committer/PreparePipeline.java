@@ -4,8 +4,10 @@ import io.foldlake.rpc.Empty;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.table.metadata.Snapshot;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +30,12 @@ final class PreparePipeline {
   private final CompactionTracker compactions;
   private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
   private final List<FullCompaction> fullCompactions = new ArrayList<>();
+  private final Deque<Round> rounds = new ArrayDeque<>();
+  private @Nullable PrepareRound oldestPrepare;
   private volatile @Nullable LargeCommit largeCommit;
+
+  /** A group from its close to its outcome, and the buckets that it can change. */
+  private record Round(CommitGroup group, BitSet buckets, PrepareRequests requests) {}
 
   PreparePipeline(
       ServerContext context,
@@ -145,26 +152,47 @@ final class PreparePipeline {
     }
   }
 
-  /** Applies {@code group} and the finished compactions to {@code head}. Blocks. */
-  PrepareOutcome prepareGroup(Snapshot head, CommitGroup group) {
+  /** Adds a round that applies {@code group} and the finished compactions. */
+  void addRound(Snapshot head, CommitGroup group) {
     BitSet buckets = (BitSet) group.getBuckets().clone();
     compactions
         .takeFinishedOwners()
         .forEach(nodeId ->
             buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
-    if (buckets.isEmpty()) {
+    var requests =
+        new PrepareRequests(context, term.getLatestState(), head, group.getCommits(), null);
+    rounds.addLast(new Round(group, buckets, requests));
+  }
+
+  boolean hasRounds() {
+    return !rounds.isEmpty();
+  }
+
+  CommitGroup getOldestGroup() {
+    return rounds.getFirst().group();
+  }
+
+  /** Returns the outcome of the oldest round on {@code head}, or null while it has none. */
+  @Nullable PrepareOutcome pollOldestRound(Snapshot head) {
+    Round round = rounds.getFirst();
+    if (round.buckets().isEmpty()) {
       return PrepareOutcome.Prepared.EMPTY;
     }
-    long startNanos = context.scheduler().getNanoTime();
-    PrepareOutcome outcome =
-        new PrepareRound(context, assignment, term.getLatestState(), head, group.getCommits(), null)
-            .prepareBuckets(buckets, term::isStopping);
-    if (!(outcome instanceof PrepareOutcome.GroupFailed
-        || outcome instanceof PrepareOutcome.CommitRefused)) {
-      long prepareNanos = context.scheduler().getNanoTime() - startNanos;
+    if (oldestPrepare == null) {
+      oldestPrepare =
+          new PrepareRound(assignment, head, round.requests(), round.buckets(), term.getWakeup());
+    }
+    PrepareOutcome outcome = oldestPrepare.pollOutcome(term.isStopping());
+    if (outcome instanceof PrepareOutcome.Prepared) {
+      long prepareNanos = context.scheduler().getNanoTime() - round.group().getCloseNanos();
       assignment.recordPrepareTime(prepareNanos);
       counters.addCount("prepare_us", prepareNanos / 1000);
     }
     return outcome;
+  }
+
+  void removeOldestRound() {
+    rounds.removeFirst();
+    oldestPrepare = null;
   }
 }

@@ -2,14 +2,9 @@ package io.foldlake.server.committer;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
-import io.foldlake.runtime.Futures;
-import io.foldlake.server.GracePeriod;
-import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
-import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
@@ -18,8 +13,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,31 +29,16 @@ import org.slf4j.LoggerFactory;
  */
 final class PrepareRound {
   private static final Logger LOG = LoggerFactory.getLogger(PrepareRound.class);
-  private static final Duration PREPARE_TIMEOUT = Duration.ofMinutes(10);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
-  private static final int PROBE_FAILURE_LIMIT = 2;
 
-  /**
-   * A new owner of this many rows needs many seconds to fill its caches, so it is a last resort.
-   */
-  private static final long LARGE_OWNER_ROW_COUNT = 30_000_000;
-
-  private static final int LARGE_OWNER_PROBE_FAILURE_LIMIT = 8;
-
-  /** With the suspicion timeout, it outlasts a full collection on one core. */
-  private static final Duration LARGE_OWNER_GRACE = Duration.ofMillis(400);
+  /** The longest time between two calls of {@link #pollOutcome}. */
+  static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
   private static final int REASSIGNMENT_LIMIT = 3;
 
-  private final ServerContext context;
   private final OwnerAssignment assignment;
-  private final TableState state;
   private final Snapshot base;
-  private final StageGroups stageGroups;
-  private final List<SizeSample> samples;
-  private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
+  private final PrepareRequests requests;
+  private final Wakeup wakeup;
   private final NodeDelays delays = new NodeDelays();
   private final List<OwnerCall> calls = new ArrayList<>();
   private final List<OwnerCall> finishedCalls = new ArrayList<>();
@@ -66,128 +46,99 @@ final class PrepareRound {
   /** The unanswered calls whose buckets were given to other workers. */
   private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
-  private static final class OwnerCall {
-    final String nodeId;
-    final BitSet buckets;
-    final long requestId;
-    final int reassignmentCount;
-    final CompletableFuture<OwnerProtocol.PrepareResponse> response;
-    final GracePeriod gracePeriod;
-    long startNanos;
-    long lastProbeNanos;
-    int probeFailureCount;
-    @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
-
-    /** The failed call that this one repeats, to find out whether its owner is the cause. */
-    @Nullable OwnerCall failedCall;
-
-    OwnerCall(
-        String nodeId,
-        BitSet buckets,
-        long requestId,
-        int reassignmentCount,
-        CompletableFuture<OwnerProtocol.PrepareResponse> response,
-        GracePeriod gracePeriod) {
-      this.gracePeriod = gracePeriod;
-      this.nodeId = nodeId;
-      this.buckets = buckets;
-      this.requestId = requestId;
-      this.reassignmentCount = reassignmentCount;
-      this.response = response;
-    }
-
-    /** Requires a completed {@code response}. */
-    boolean hasError() {
-      return response.isCompletedExceptionally() || response.resultNow().failure() != null;
-    }
-  }
-
+  /**
+   * Starts to prepare {@code buckets}, with all other buckets of their owners.
+   *
+   * @param base the published head
+   * @param wakeup is signalled when {@link #pollOutcome} can make progress
+   */
   PrepareRound(
-      ServerContext context,
       OwnerAssignment assignment,
-      TableState state,
       Snapshot base,
-      List<PendingCommit> commits,
-      OwnerProtocol.@Nullable LargeCommitRound largeCommit) {
-    this.context = context;
-    this.largeCommit = largeCommit;
+      PrepareRequests requests,
+      BitSet buckets,
+      Wakeup wakeup) {
+
     this.assignment = assignment;
-    this.state = state;
     this.base = base;
-    stageGroups = new StageGroups(commits, base.getDefinition().getSchemaSnapshotId());
-    samples = SizeEstimates.estimateSizes(commits, base.getBuckets().size());
+    this.requests = requests;
+    this.wakeup = wakeup;
+    assignment
+        .getBucketsByOwner()
+        .forEach((nodeId, ownedBuckets) -> {
+          if (ownedBuckets.intersects(buckets)) {
+            calls.add(callOwner(nodeId, ownedBuckets));
+          }
+        });
+    // Only the last of the results, and any failure, needs the caller's task.
+    AtomicInteger missingCount = new AtomicInteger(calls.size());
+    for (OwnerCall call : calls) {
+      var _ =
+          call.response.whenComplete((response, failure) -> {
+            if (missingCount.decrementAndGet() == 0 || failure != null || !response.isPrepared()) {
+              wakeup.wakeTask();
+            }
+          });
+    }
   }
 
-  /** Prepares {@code buckets}, with all other buckets of their owners. */
-  PrepareOutcome prepareBuckets(BitSet buckets, BooleanSupplier isCancelled) {
+  /** Handles the answers and the silent owners. Returns null while calls remain. Does not block. */
+  @Nullable PrepareOutcome pollOutcome(boolean isCancelled) {
+    if (isCancelled) {
+      return new PrepareOutcome.GroupFailed(
+          new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "the committer stopped"));
+    }
     try {
-      return awaitOwners(buckets, isCancelled);
+      acceptLateResponses();
+      for (OwnerCall call : List.copyOf(calls)) {
+        if (call.response.state() == Future.State.SUCCESS) {
+          PrepareOutcome failure = handleResponse(call, call.response.resultNow());
+          if (failure != null) {
+            return failure;
+          }
+        } else if (call.response.isCompletedExceptionally()) {
+          reassignBuckets(call, call.response.exceptionNow());
+        } else if (call.isUnresponsive()) {
+          reassignBuckets(call, new RpcException("it does not respond", null));
+        }
+      }
+      return calls.isEmpty() ? combineResponses() : null;
     } catch (FoldlakeException e) {
       return new PrepareOutcome.GroupFailed(e);
     }
   }
 
-  private PrepareOutcome awaitOwners(BitSet buckets, BooleanSupplier isCancelled) {
-    assignment
-        .getBucketsByOwner()
-        .forEach((nodeId, ownedBuckets) -> {
-          if (ownedBuckets.intersects(buckets)) {
-            callOwner(nodeId, ownedBuckets, 0);
-          }
-        });
-
-    while (!calls.isEmpty()) {
-      if (isCancelled.getAsBoolean()) {
-        throw new FoldlakeException(
-            ErrorCode.TEMPORARILY_REFUSED, "the committer of term=" + state.term() + " stopped");
-      }
-      context
-          .scheduler()
-          .await(
-              CompletableFuture.anyOf(
-                  Stream.concat(calls.stream(), replacedCalls.stream())
-                      .map(call -> call.response)
-                      .toArray(CompletableFuture[]::new)),
-              CHECK_INTERVAL);
-      acceptLateResponses();
-      for (OwnerCall call : List.copyOf(calls)) {
-        if (call.response.isDone() && !call.response.isCompletedExceptionally()) {
-          calls.remove(call);
-          OwnerProtocol.PrepareResponse response = Futures.join(call.response);
-          if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
-            continue;
-          }
-          OwnerProtocol.CommitFailure failure = response.failure();
-          if (failure != null) {
-            logFailure(call, failure.detail());
-            if (!repeatAfterError(call, failure.code())) {
-              finishedCalls.add(call);
-            }
-            continue;
-          }
-          delays.addOwner(
-              call.nodeId,
-              context.scheduler().getNanoTime() - call.startNanos,
-              response.times(),
-              response.fetchMicrosByGateway());
-          if (!response.lostStageIds().isEmpty()) {
-            return new PrepareOutcome.RowsLost(response.lostStageIds());
-          }
-
-          OwnerProtocol.Refusal refusal = response.refusal();
-          if (refusal != null) {
-            return new PrepareOutcome.CommitRefused(refusal);
-          }
-
-          finishedCalls.add(call);
-
-        } else if (call.response.isCompletedExceptionally()) {
-          reassignBuckets(call, call.response.exceptionNow());
-        } else if (isUnresponsive(call)) {
-          reassignBuckets(call, new RpcException("it does not respond", null));
-        }
-      }
+  /** Returns the outcome if the response ends the round at once. */
+  private @Nullable PrepareOutcome handleResponse(
+      OwnerCall call, OwnerProtocol.PrepareResponse response) {
+    calls.remove(call);
+    if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
+      return null;
     }
+    OwnerProtocol.CommitFailure failure = response.failure();
+    if (failure != null) {
+      logFailure(call, failure.detail());
+      if (!repeatAfterError(call, failure.code())) {
+        finishedCalls.add(call);
+      }
+      return null;
+    }
+    if (!response.lostStageIds().isEmpty()) {
+      return new PrepareOutcome.RowsLost(response.lostStageIds());
+    }
+    if (response.refusal() != null) {
+      return new PrepareOutcome.CommitRefused(response.refusal());
+    }
+    delays.addOwner(
+        call.nodeId,
+        call.endNanos - call.startNanos,
+        response.times(),
+        response.fetchMicrosByGateway());
+    finishedCalls.add(call);
+    return null;
+  }
+
+  private PrepareOutcome combineResponses() {
     List<OwnerProtocol.CommitFailure> failures =
         finishedCalls.stream()
             .flatMap(call -> Stream.ofNullable(call.response.resultNow().failure()))
@@ -205,7 +156,10 @@ final class PrepareRound {
     }
     deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
     changelogFiles.sort(Comparator.comparingInt(ChangelogFile::getFirstBucket));
-    OwnerCall last = finishedCalls.isEmpty() ? null : finishedCalls.getLast();
+    OwnerCall last =
+        finishedCalls.stream()
+            .max((first, second) -> Long.signum(first.endNanos - second.endNanos))
+            .orElse(null);
     return new PrepareOutcome.Prepared(
         deltas,
         changelogFiles,
@@ -224,8 +178,7 @@ final class PrepareRound {
     if (nodeId == null || call.failedCall != null || call.reassignmentCount == REASSIGNMENT_LIMIT) {
       return false;
     }
-    callOwner(nodeId, call.buckets, call.reassignmentCount + 1);
-    calls.getLast().failedCall = call;
+    replaceCall(call, nodeId, call.buckets).failedCall = call;
     return true;
   }
 
@@ -268,47 +221,12 @@ final class PrepareRound {
     }
   }
 
-  /**
-   * Tells a slow owner from a failed one by probes, since the time of a prepare depends on its size
-   * and on caches.
-   */
-  private boolean isUnresponsive(OwnerCall call) {
-    long nowNanos = context.scheduler().getNanoTime();
-    if (call.probe != null && call.probe.isDone()) {
-      boolean isRunning =
-          !call.probe.isCompletedExceptionally() && Futures.join(call.probe).isRunning();
-      call.probeFailureCount = isRunning ? 0 : call.probeFailureCount + 1;
-      call.probe = null;
-    }
-    if (call.probe == null && nowNanos - call.lastProbeNanos >= PROBE_INTERVAL_NANOS) {
-      call.lastProbeNanos = nowNanos;
-      call.probe =
-          context.callNode(
-              call.nodeId,
-              OwnerProtocol.PROBE,
-              new OwnerProtocol.ProbeRequest(call.requestId),
-              PROBE_TIMEOUT);
-    }
-    return call.gracePeriod.hasExpired(
-        call.probeFailureCount >= getProbeFailureLimit(call) || context.isSuspected(call.nodeId),
-        nowNanos);
-  }
-
-  private int getProbeFailureLimit(OwnerCall call) {
-    return isLargeOwner(call.buckets) ? LARGE_OWNER_PROBE_FAILURE_LIMIT : PROBE_FAILURE_LIMIT;
-  }
-
-  private boolean isLargeOwner(BitSet buckets) {
-    return buckets.cardinality() * base.getBuckets().getFirst().liveRowCount()
-        >= LARGE_OWNER_ROW_COUNT;
-  }
-
   private void logFailure(OwnerCall call, @Nullable String message) {
     LOG.info(
         "owner={} did not prepare snapshotId={} of table={}: {}",
         call.nodeId,
         base.getSnapshotId() + 1,
-        state.tableName(),
+        requests.getTableName(),
         message);
   }
 
@@ -325,6 +243,8 @@ final class PrepareRound {
       assignment.excludeWorker(call.nodeId);
     } else {
       replacedCalls.add(call);
+      watchCall(call);
+      calls.forEach(this::watchCall);
       assignment.excludeSilentWorker(call.nodeId, () -> call.response);
     }
     assignment.updateAssignment(base);
@@ -340,34 +260,24 @@ final class PrepareRound {
           BitSet buckets = (BitSet) ownedBuckets.clone();
           buckets.and(call.buckets);
           if (!buckets.isEmpty()) {
-            callOwner(nodeId, buckets, call.reassignmentCount + 1);
+            replaceCall(call, nodeId, buckets);
           }
         });
   }
 
-  private void callOwner(String nodeId, BitSet buckets, int reassignmentCount) {
-    long requestId = context.scheduler().generateRandomLong();
-    OwnerProtocol.PrepareRequest request =
-        new OwnerProtocol.PrepareRequest(
-            requestId,
-            state.tableId(),
-            BucketVersions.describeBuckets(base, base, buckets),
-            state.collectionEpoch(),
-            stageGroups.selectGroups(buckets),
-            samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
-            largeCommit);
-    OwnerCall call =
-        new OwnerCall(
-            nodeId,
-            buckets,
-            requestId,
-            reassignmentCount,
-            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
-            new GracePeriod(
-                request.computeSizeBytes(),
-                isLargeOwner(buckets) ? LARGE_OWNER_GRACE : Duration.ZERO));
-    call.startNanos = context.scheduler().getNanoTime();
-    call.lastProbeNanos = call.startNanos;
+  private OwnerCall replaceCall(OwnerCall replaced, String nodeId, BitSet buckets) {
+    OwnerCall call = callOwner(nodeId, buckets);
+    call.reassignmentCount = replaced.reassignmentCount + 1;
     calls.add(call);
+    watchCall(call);
+    return call;
+  }
+
+  private void watchCall(OwnerCall call) {
+    var _ = call.response.whenComplete((_, _) -> wakeup.wakeTask());
+  }
+
+  private OwnerCall callOwner(String nodeId, BitSet buckets) {
+    return requests.callOwner(nodeId, buckets, BucketVersions.describeBuckets(base, base, buckets));
   }
 }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * conditional head update is the only commit point.
  */
 final class SnapshotPublisher {
+  private final Scheduler scheduler;
   private final Coordinator coordinator;
   private final SnapshotLog snapshotLog;
   private final CommitterTerm term;
@@ -42,7 +45,9 @@ final class SnapshotPublisher {
   /** The committer must stop. Its successor fences the update by raising the term. */
   record Unknown(String reason) implements Outcome {}
 
-  SnapshotPublisher(Coordinator coordinator, SnapshotLog snapshotLog, CommitterTerm term) {
+  SnapshotPublisher(
+      Scheduler scheduler, Coordinator coordinator, SnapshotLog snapshotLog, CommitterTerm term) {
+    this.scheduler = scheduler;
     this.coordinator = coordinator;
     this.snapshotLog = snapshotLog;
     this.term = term;
@@ -57,24 +62,34 @@ final class SnapshotPublisher {
   }
 
   /**
-   * Publishes the successor of {@code head}. Blocks.
+   * Starts to publish the successor of {@code head}. From then on {@code commits} cannot be
+   * refused.
    *
    * @param renameCount if set, the rename count that the table must have
    */
-  Outcome publishSnapshot(
+  CompletableFuture<Outcome> startPublication(
       Snapshot head,
       SnapshotDelta delta,
       List<PendingCommit> commits,
       @Nullable Long renameCount,
       RoundTimer timer) {
-    SnapshotLog.WrittenSnapshot written;
-    try {
-      if (!isTermCopied) {
+    if (!isTermCopied) {
+      try {
         // The copy proves to restarted coordinators that a state in which the table is idle is old.
         coordinator.copyCatalog(term.getLatestState().tableId());
-        isTermCopied = true;
+      } catch (FoldlakeException e) {
+        return CompletableFuture.completedFuture(new WriteFailed(e));
       }
-      commits.forEach(PendingCommit::recordManifestAttempt);
+      isTermCopied = true;
+    }
+    commits.forEach(PendingCommit::recordManifestAttempt);
+    return scheduler.submit(() -> publishSnapshot(head, delta, renameCount, timer));
+  }
+
+  private Outcome publishSnapshot(
+      Snapshot head, SnapshotDelta delta, @Nullable Long renameCount, RoundTimer timer) {
+    SnapshotLog.WrittenSnapshot written;
+    try {
       written =
           snapshotLog.writeSnapshot(
               head, delta, term.getLatestState().collectionEpoch(), term.getNumber());

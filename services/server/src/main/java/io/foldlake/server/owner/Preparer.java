@@ -74,16 +74,7 @@ final class Preparer {
     private final transient OwnerProtocol.PrepareResponse response;
 
     StageLostException(List<Long> stageIds, boolean isGatewayUnreachable) {
-      response =
-          new OwnerProtocol.PrepareResponse(
-              List.of(),
-              List.of(),
-              stageIds,
-              isGatewayUnreachable,
-              null,
-              null,
-              OwnerProtocol.StageTimes.NONE,
-              Map.of());
+      response = OwnerProtocol.PrepareResponse.reportLostRows(stageIds, isGatewayUnreachable);
     }
   }
 
@@ -121,25 +112,11 @@ final class Preparer {
     } catch (StageLostException e) {
       return e.response;
     } catch (CommitRefusedException e) {
-      return new OwnerProtocol.PrepareResponse(
-          List.of(),
-          List.of(),
-          List.of(),
-          false,
-          new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()),
-          null,
-          OwnerProtocol.StageTimes.NONE,
-          Map.of());
+      return OwnerProtocol.PrepareResponse.reportRefusal(
+          new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()));
     } catch (CommitFailureException e) {
-      return new OwnerProtocol.PrepareResponse(
-          List.of(),
-          List.of(),
-          List.of(),
-          false,
-          null,
-          new OwnerProtocol.CommitFailure(e.getCommitIndexes(), e.getCode(), e.getDetail()),
-          OwnerProtocol.StageTimes.NONE,
-          Map.of());
+      return OwnerProtocol.PrepareResponse.reportFailure(
+          new OwnerProtocol.CommitFailure(e.getCommitIndexes(), e.getCode(), e.getDetail()));
     }
     table.bucketStates().addStates(result.buckets());
     List<BucketDelta> deltas =

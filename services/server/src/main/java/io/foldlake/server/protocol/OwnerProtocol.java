@@ -90,7 +90,40 @@ public final class OwnerProtocol {
       @Nullable Refusal refusal,
       @Nullable CommitFailure failure,
       StageTimes times,
-      Map<String, Long> fetchMicrosByGateway) {}
+      Map<String, Long> fetchMicrosByGateway) {
+    public static PrepareResponse reportLostRows(
+        List<Long> stageIds, boolean isGatewayUnreachable) {
+      return createEmpty(stageIds, isGatewayUnreachable, null, null);
+    }
+
+    public static PrepareResponse reportRefusal(Refusal refusal) {
+      return createEmpty(List.of(), false, refusal, null);
+    }
+
+    public static PrepareResponse reportFailure(CommitFailure failure) {
+      return createEmpty(List.of(), false, null, failure);
+    }
+
+    private static PrepareResponse createEmpty(
+        List<Long> lostStageIds,
+        boolean isGatewayUnreachable,
+        @Nullable Refusal refusal,
+        @Nullable CommitFailure failure) {
+      return new PrepareResponse(
+          List.of(),
+          List.of(),
+          lostStageIds,
+          isGatewayUnreachable,
+          refusal,
+          failure,
+          StageTimes.NONE,
+          Map.of());
+    }
+
+    public boolean isPrepared() {
+      return lostStageIds.isEmpty() && refusal == null && failure == null;
+    }
+  }
 
   /**
    * Where the time of a prepare went, on the clock of its owner.

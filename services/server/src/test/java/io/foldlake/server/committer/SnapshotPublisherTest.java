@@ -27,7 +27,7 @@ class SnapshotPublisherTest {
   private Function<String, TableState> updateHead =
       manifest -> CommitterFixture.createState("orders", CommitterFixture.TERM, 1, manifest);
   private final SnapshotPublisher publisher =
-      new SnapshotPublisher(createCoordinator(), table.log, table.term);
+      new SnapshotPublisher(scheduler, createCoordinator(), table.log, table.term);
 
   private Coordinator createCoordinator() {
     return (Coordinator)
@@ -44,12 +44,14 @@ class SnapshotPublisherTest {
   }
 
   private SnapshotPublisher.Outcome publishSnapshot() {
-    return publisher.publishSnapshot(
-        table.head,
-        new SnapshotDelta(0, List.of(), List.of(), List.of()),
-        List.of(commit),
-        null,
-        new RoundTimer(scheduler, scheduler.getNanoTime()));
+    return publisher
+        .startPublication(
+            table.head,
+            new SnapshotDelta(0, List.of(), List.of(), List.of()),
+            List.of(commit),
+            null,
+            new RoundTimer(scheduler, scheduler.getNanoTime()))
+        .join();
   }
 
   @Test

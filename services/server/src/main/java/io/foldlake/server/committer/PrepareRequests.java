@@ -1,0 +1,56 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and sends the prepare requests of one group. Immutable. */
+final class PrepareRequests {
+  private final ServerContext context;
+  private final TableState state;
+  private final StageGroups stageGroups;
+  private final List<SizeSample> samples;
+  private final long bucketRowCount;
+  private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
+
+  PrepareRequests(
+      ServerContext context,
+      TableState state,
+      Snapshot head,
+      List<PendingCommit> commits,
+      OwnerProtocol.@Nullable LargeCommitRound largeCommit) {
+    this.context = context;
+    this.state = state;
+    this.largeCommit = largeCommit;
+    stageGroups = new StageGroups(commits, head.getDefinition().getSchemaSnapshotId());
+    samples = SizeEstimates.estimateSizes(commits, head.getBuckets().size());
+    bucketRowCount = head.getBuckets().getFirst().liveRowCount();
+  }
+
+  String getTableName() {
+    return state.tableName();
+  }
+
+  /** Asks a worker to apply the group to {@code base}, which names exactly {@code buckets}. */
+  OwnerCall callOwner(String nodeId, BitSet buckets, BucketVersions base) {
+    return new OwnerCall(
+        context,
+        nodeId,
+        buckets,
+        bucketRowCount * buckets.cardinality(),
+        new OwnerProtocol.PrepareRequest(
+            context.scheduler().generateRandomLong(),
+            state.tableId(),
+            base,
+            state.collectionEpoch(),
+            stageGroups.selectGroups(buckets),
+            samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
+            largeCommit));
+  }
+}
