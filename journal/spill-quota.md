@@ -33,3 +33,11 @@ the other table are acknowledged in time. Free space stayed above 1.2 MB of 4.2,
 After other changes, the scenario sent 1.21 times the necessary rows. No commit was published for 3 s: the remaining ones waited only for a signal from
 another commit, and did not notice free space. They now also check the disk every 100 ms, which removed that gap and gave 1.17. Most of the rest are repetitions by
 the simulated client, whose calls time out after 12 s.
+
+## An owner at its reserve
+
+After a change of timing alone, the scenario sent 1.28 times the necessary rows. An owner had reached its reserve while the committer's node had not. It
+refused six staged commits within a few milliseconds, just before expiry freed the space. An early round now waits up to 5 s for space. Repeating the round
+in the committer was not built: the other owners would write their files again for each attempt, on disks that are nearly full.
+
+That gave 1.25, since a last round, whose files are already stored, was still refused at the reserve. Without that check, six seeds give 1.00 to 1.11.

@@ -10,7 +10,6 @@ import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,7 @@ final class SnapshotPublisher {
               manifestName,
               written.minimumEpoch(),
               renameCount);
-    } catch (FoldlakeException | CancellationException e) {
+    } catch (RuntimeException | Error e) {
       return new Unknown(String.valueOf(e.getMessage()));
     }
     term.observeState(state);

@@ -79,9 +79,9 @@ public final class OwnerService {
     try {
       Supplier<OwnerProtocol.PrepareResponse> prepare =
           () -> preparer.prepareBuckets(registry.getTable(request.tableId()), request);
-      // Other commits are published during the early rounds of a large one.
-      boolean isEarly = request.largeCommit() != null && !request.largeCommit().isLast();
-      return isEarly ? prepare.get() : context.scheduler().getCommitGate().runPrepare(prepare);
+      return request.isEarlyRound()
+          ? prepare.get()
+          : context.scheduler().getCommitGate().runPrepare(prepare);
     } finally {
       runningRequestIds.remove(request.requestId());
     }

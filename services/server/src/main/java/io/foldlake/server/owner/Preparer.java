@@ -6,6 +6,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.Backoff;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.GracePeriod;
@@ -53,6 +54,7 @@ final class Preparer {
 
   private static final Duration PING_TIMEOUT = Duration.ofMillis(900);
   private static final int CHECKS_PER_PING = 3;
+  private static final Duration DISK_SPACE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
   private static final long FETCH_NANOS_PER_BYTE = 500;
   private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(50);
@@ -90,7 +92,7 @@ final class Preparer {
 
   OwnerProtocol.PrepareResponse prepareBuckets(
       LocalTable table, OwnerProtocol.PrepareRequest request) {
-    if (!request.stageGroups().isEmpty() && !context.store().hasSpaceForCommits()) {
+    if (!request.stageGroups().isEmpty() && !awaitDiskSpace(request)) {
       throw new FoldlakeException(
           ErrorCode.BACKPRESSURE,
           "the disks that owner="
@@ -133,6 +135,25 @@ final class Preparer {
         null,
         timer.finishStages(),
         timer.getFetchMicrosByGateway());
+  }
+
+  /**
+   * Returns whether the disks have space for commits. An early round waits for expiry to free some,
+   * since it delays no other commit, and a refusal makes the client send a large one again. In its
+   * last round the files are already stored.
+   */
+  private boolean awaitDiskSpace(OwnerProtocol.PrepareRequest request) {
+    if (!request.isEarlyRound()) {
+      return request.largeCommit() != null || context.store().hasSpaceForCommits();
+    }
+    var backoff = new Backoff(context.scheduler(), DISK_SPACE_TIMEOUT);
+    while (!context.store().hasSpaceForCommits()) {
+      if (!backoff.hasTimeLeft()) {
+        return false;
+      }
+      context.scheduler().sleep(backoff.takeDelay());
+    }
+    return true;
   }
 
   private TableEngine.PrepareResult prepareGroup(
@@ -320,8 +341,7 @@ final class Preparer {
   }
 
   private static Duration getMinGrace(OwnerProtocol.PrepareRequest request) {
-    OwnerProtocol.LargeCommitRound round = request.largeCommit();
-    return round == null || round.isLast() ? Duration.ZERO : GracePeriod.LARGE_COMMIT_GRACE;
+    return request.isEarlyRound() ? GracePeriod.LARGE_COMMIT_GRACE : Duration.ZERO;
   }
 
   private Duration computeFetchTimeout(OwnerProtocol.PrepareRequest request, Chunk chunk) {

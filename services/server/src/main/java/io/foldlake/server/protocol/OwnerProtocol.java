@@ -64,6 +64,11 @@ public final class OwnerProtocol {
       List<StageGroup> stageGroups,
       List<SizeSample> samples,
       @Nullable LargeCommitRound largeCommit) {
+    /** Returns whether other commits are published during this round of a large one. */
+    public boolean isEarlyRound() {
+      return largeCommit != null && !largeCommit.isLast();
+    }
+
     /** Returns the estimated staged size of the rows. */
     public long computeSizeBytes() {
       return samples.stream().mapToLong(SizeSample::sizeBytes).sum();
