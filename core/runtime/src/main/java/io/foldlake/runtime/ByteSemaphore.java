@@ -35,6 +35,10 @@ public final class ByteSemaphore {
     return () -> permits.release(count);
   }
 
+  public boolean hasWaitingWork() {
+    return permits.hasQueuedThreads();
+  }
+
   /** Returns whether work of {@code sizeBytes} runs without a permit. */
   public static boolean isFree(long sizeBytes) {
     return sizeBytes < PERMIT_BYTES;

@@ -67,16 +67,42 @@ public final class BucketStateCache {
 
   /** Returns the definition of the named snapshot, loading that snapshot if it is not cached. */
   public TableDefinition resolveDefinition(BucketVersions versions) {
-    List<TableDefinition> cached = definitions;
-    for (TableDefinition definition : cached) {
+    TableDefinition definition = findDefinition(versions);
+    if (definition == null) {
+      definition = loadSnapshot(versions).getDefinition();
+      definitions =
+          Stream.concat(Stream.of(definition), definitions.stream())
+              .limit(CACHED_DEFINITION_COUNT)
+              .toList();
+    }
+    return definition;
+  }
+
+  private @Nullable TableDefinition findDefinition(BucketVersions versions) {
+    for (TableDefinition definition : definitions) {
       if (definition.history().snapshotId() == versions.definitionSnapshotId()) {
         return definition;
       }
     }
-    TableDefinition loaded = loadSnapshot(versions).getDefinition();
-    definitions =
-        Stream.concat(Stream.of(loaded), cached.stream()).limit(CACHED_DEFINITION_COUNT).toList();
-    return loaded;
+    return null;
+  }
+
+  /**
+   * Returns buckets that may never be published, or null if one is not cached. Unlike {@link
+   * #resolveOwnedBuckets}, it does not give them to the readers of that snapshot id.
+   */
+  public @Nullable OwnedBuckets findCachedBuckets(BucketVersions versions) {
+    TableDefinition definition = findDefinition(versions);
+    RecentBucketStates recent = slot.getValue();
+    SortedMap<Integer, BucketState> states = new TreeMap<>();
+    for (int index = 0; index < versions.buckets().length; index++) {
+      BucketState state = recent.findState(versions.buckets()[index], versions.versions()[index]);
+      if (state == null) {
+        return null;
+      }
+      states.put(state.bucket(), state);
+    }
+    return definition == null ? null : new OwnedBuckets(definition, states);
   }
 
   private Snapshot loadSnapshot(BucketVersions versions) {

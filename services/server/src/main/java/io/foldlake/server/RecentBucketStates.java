@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of a {@link BucketStateCache}, and an estimate of its size. Thread-safe. */
 final class RecentBucketStates {
-  private static final int STATES_PER_BUCKET = 6;
+  private static final int STATES_PER_BUCKET = 8;
   private static final int OWNED_SNAPSHOT_COUNT = 16;
 
   /** A map entry, and a state that only the entry still holds, without its shared runs. */

@@ -16,6 +16,8 @@ import java.time.Duration;
  *     published
  * @param bytesPerOwner the table size that justifies one more owner
  * @param idleTimeout how long a gateway keeps a table active after its last use
+ * @param overlapInterval the time after the close of a group from which another can join it in
+ *     flight
  * @param compactionDelay a pause before each compaction task. Zero by default: it only throttles
  *     compaction, for tests of backpressure (journal/commit-path.md)
  */
@@ -31,7 +33,11 @@ public record ServerSettings(
     SizeLimits sizeLimits,
     Duration orphanCollectionInterval,
     Duration idleTimeout,
+    Duration overlapInterval,
     Duration compactionDelay) {
+  /** The time between the snapshots of a table under load. */
+  public static final Duration GROUP_INTERVAL = Duration.ofMillis(200);
+
   public static ServerSettings createDefault(long heapBytes, int coreCount) {
     long maxChunkBytes = Math.clamp(heapBytes / 96, 4L << 20, 32L << 20);
     // A merge holds about four files' worth of rows, and messages and metadata need a fixed amount.
@@ -48,6 +54,7 @@ public record ServerSettings(
         new SizeLimits(sliceBytes, SizeLimits.DEFAULT.batchRowCount()),
         Duration.ofMinutes(2),
         Duration.ofSeconds(30),
+        GROUP_INTERVAL,
         Duration.ZERO);
   }
 
@@ -75,6 +82,7 @@ public record ServerSettings(
         sizeLimits,
         orphanCollectionInterval,
         idleTimeout,
+        overlapInterval,
         Duration.ofMillis(
             Long.getLong("foldlake.compactionDelayMillis", compactionDelay.toMillis())));
   }

@@ -135,6 +135,11 @@ public final class SnapshotLog {
     return store.cache().roundLimit.runWork(sizeBytes, round);
   }
 
+  /** Returns whether a call of {@link #runRound} waits, for any table. */
+  public boolean hasWaitingRounds() {
+    return store.cache().roundLimit.hasWaitingWork();
+  }
+
   /** Reads who wrote a manifest, whether or not it was published. */
   public WriteAttempt readAttempt(String manifestName) {
     Manifest manifest = Manifest.readFrom(store.readObject(parseManifestName(manifestName)));

@@ -64,9 +64,7 @@ public final class BucketAssembler {
             .values()
             .forEach(runChanges -> addRun(bucket, runChanges)));
     for (Compaction compaction : compactions) {
-      if (!installCompaction(compaction)) {
-        compaction.cancelMerge();
-      }
+      installCompaction(compaction);
     }
     storePositions();
     chunks.forEach(chunk -> chunk.uploads().awaitUploads());
@@ -83,18 +81,21 @@ public final class BucketAssembler {
     return states;
   }
 
-  private boolean installCompaction(Compaction compaction) {
+  /**
+   * A compaction whose inputs are gone stays pending: an unpublished round can have installed it.
+   * They never return in a descendant of this base, so the slices of a shared file still enter the
+   * table together or never.
+   */
+  private void installCompaction(Compaction compaction) {
     BucketState base = baseStates.get(compaction.getBucket());
     if (base == null) {
-      return false;
+      compaction.cancelMerge();
+      return;
     }
     BucketDraft draft = getDraft(base);
-    boolean isInstalled =
-        compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong());
-    if (isInstalled) {
+    if (compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong())) {
       drafts.put(base.bucket(), draft);
     }
-    return isInstalled;
   }
 
   private void addRun(int bucket, List<ChunkOutput.BucketChange> changes) {

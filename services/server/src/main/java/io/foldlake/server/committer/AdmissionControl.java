@@ -38,6 +38,13 @@ final class AdmissionControl {
     return buckets;
   }
 
+  /** Returns whether no bucket is delayed after {@code roundCount} more snapshots. */
+  static boolean hasHeadroom(Snapshot head, int roundCount) {
+    int pacedRunCount = head.getDefinition().options().getPacedSortedRuns();
+    return head.getBuckets().stream()
+        .allMatch(state -> state.runs().size() + roundCount < pacedRunCount);
+  }
+
   /** Returns the buckets that are at the bound. */
   static BitSet findFullBuckets(Snapshot head) {
     BitSet buckets = new BitSet();

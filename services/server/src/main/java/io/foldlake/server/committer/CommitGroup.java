@@ -11,6 +11,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,15 +20,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The commits that one attempt applies to a base snapshot, chosen from the pending ones by writer
- * sequence and admission. Commits that are neither chosen nor answered stay pending.
+ * sequence and admission. Commits that are neither chosen nor answered stay pending. Those of
+ * earlier rounds in flight count as chosen first, and {@code base} is the published head.
  */
 final class CommitGroup {
 
   private static final int MAX_COMMIT_COUNT = 20_000;
+  private static final Comparator<PendingCommit> SEQUENCE_ORDER =
+      Comparator.comparingLong(commit -> commit.getDescriptor().sequence());
 
   private final String tableName;
   private final Snapshot base;
@@ -79,6 +84,15 @@ final class CommitGroup {
     areAlterationsBlocked = pendingCommits.stream().anyMatch(PendingCommit::blocksAlterations);
     for (PendingCommit commit : pendingCommits) {
       String writerId = commit.getDescriptor().writerId();
+      if (commit.isInRound() && writerId != null) {
+        lastCommitByWriter.merge(writerId, commit, BinaryOperator.maxBy(SEQUENCE_ORDER));
+      }
+    }
+    for (PendingCommit commit : pendingCommits) {
+      if (commit.isInRound()) {
+        continue;
+      }
+      String writerId = commit.getDescriptor().writerId();
       if (writerId == null) {
         admitCommit(commit);
       } else if (commit.getDescriptor().isTakeover()) {
@@ -96,10 +110,10 @@ final class CommitGroup {
   }
 
   /** Returns what the group adds to the writer history. */
-  List<WriterCommit> createWriterCommits() {
+  List<WriterCommit> createWriterCommits(long snapshotId) {
 
     List<WriterCommit> writerCommits = new ArrayList<>();
-    long snapshotId = base.getSnapshotId() + 1;
+
     for (int index = 0; index < commits.size(); index++) {
       CommitterProtocol.CommitDescriptor commit = commits.get(index).getDescriptor();
       String writerId = commit.writerId();
@@ -127,6 +141,10 @@ final class CommitGroup {
   /** Returns whether a commit waits only for the next group. */
   boolean hasBacklog() {
     return hasBacklog;
+  }
+
+  boolean isFull() {
+    return sizeBytes >= limits.maxSizeBytes() || commitCount == MAX_COMMIT_COUNT;
   }
 
   /** Returns the oldest large commit that could be published next. */

@@ -1,5 +1,6 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.server.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.List;
  * per {@link #GROUP_INTERVAL_NANOS}.
  */
 final class CommitQueue {
-  static final long GROUP_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  static final long GROUP_INTERVAL_NANOS = ServerSettings.GROUP_INTERVAL.toNanos();
 
   private static final long QUIET_NANOS = Duration.ofMillis(12).toNanos();
   private static final long LOADED_QUIET_NANOS = Duration.ofMillis(80).toNanos();
@@ -18,6 +19,7 @@ final class CommitQueue {
   private static final int LOADED_LINGER_MILLIS = 50;
   private static final int LOADED_COMMIT_COUNT = 8;
 
+  private final long overlapIntervalNanos;
   private List<PendingCommit> arrivals = new ArrayList<>();
   private long arrivedBytes;
   private long lastArrivalNanos;
@@ -26,7 +28,8 @@ final class CommitQueue {
   private boolean isLoaded;
   private boolean isClosed;
 
-  CommitQueue(long nowNanos) {
+  CommitQueue(long nowNanos, Duration overlapInterval) {
+    overlapIntervalNanos = overlapInterval.toNanos();
     lastCloseNanos = nowNanos - GROUP_INTERVAL_NANOS;
   }
 
@@ -69,6 +72,17 @@ final class CommitQueue {
     return Math.min(
         lastCloseNanos + GROUP_INTERVAL_NANOS - nowNanos,
         lastArrivalNanos + (isLoaded ? LOADED_QUIET_NANOS : QUIET_NANOS) - nowNanos);
+  }
+
+  /**
+   * As {@link #getNanosUntilClose}, while rounds are in flight: only a whole interval is worth
+   * another.
+   */
+  synchronized long getNanosUntilOverlap(long nowNanos, long maxGroupBytes) {
+    if (arrivals.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return arrivedBytes >= maxGroupBytes ? 0 : lastCloseNanos + overlapIntervalNanos - nowNanos;
   }
 
   synchronized List<PendingCommit> takeArrivals(long nowNanos) {

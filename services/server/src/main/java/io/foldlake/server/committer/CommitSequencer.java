@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.Snapshot;
@@ -38,6 +39,14 @@ final class CommitSequencer {
   private final RestoreGate restoreGate;
   private final List<PendingCommit> pendingCommits = new ArrayList<>();
   private boolean hasBacklog;
+  private int roundCount;
+  private boolean isLastGroupFull;
+
+  /** Whether no group closes until the rounds in flight have ended. */
+  private boolean isDraining;
+
+  private boolean hasLastRoundFailed;
+  private boolean hasUngroupedArrivals;
 
   /**
    * Whether the next group omits new arrivals, which can be retries of the commits that failed the
@@ -63,14 +72,14 @@ final class CommitSequencer {
       CommitterTerm term,
       Environment environment,
       Snapshot head,
-      long largeCommitBytes) {
+      ServerSettings settings) {
     this.scheduler = scheduler;
     this.term = term;
     this.environment = environment;
-    this.largeCommitBytes = largeCommitBytes;
+    largeCommitBytes = settings.largeCommitBytes();
     retryNanos = scheduler.getNanoTime();
     pendingReviewNanos = retryNanos;
-    queue = new CommitQueue(retryNanos);
+    queue = new CommitQueue(retryNanos, settings.overlapInterval());
     admission = new AdmissionControl(head.getBuckets().size(), retryNanos);
     restoreGate = new RestoreGate(head.getSnapshotId(), retryNanos);
   }
@@ -104,6 +113,21 @@ final class CommitSequencer {
         : waitNanos;
   }
 
+  /**
+   * Returns the time until a group should join the rounds in flight on {@code head}, or {@code
+   * Long.MAX_VALUE}. Each of them can add a run to every bucket.
+   */
+  long getNanosUntilOverlap(Snapshot head, long maxGroupBytes) {
+    if (isDraining) {
+      return Long.MAX_VALUE;
+    }
+    long waitNanos =
+        isLastGroupFull ? 0 : queue.getNanosUntilOverlap(scheduler.getNanoTime(), maxGroupBytes);
+    return waitNanos > 0 || AdmissionControl.hasHeadroom(head, roundCount)
+        ? waitNanos
+        : Long.MAX_VALUE;
+  }
+
   long getNanosUntilRetry() {
     return retryNanos - scheduler.getNanoTime();
   }
@@ -114,23 +138,37 @@ final class CommitSequencer {
       pendingCommits.addAll(queue.takeArrivals(closeNanos));
     }
     shouldDeferArrivals = false;
+    hasUngroupedArrivals = true;
     refuseCommitsToFormerNames();
     refuseCommits(
         commit -> {
+          if (commit.isInRound()) {
+            return false;
+          }
           boolean isSuspected = environment.isNodeSuspected().test(commit.getGatewayNodeId());
           return commit.getDescriptor().sizeBytes() < largeCommitBytes
               ? isSuspected
               : commit.hasGatewayFailed(isSuspected, closeNanos);
         },
         "its gateway is suspected to have failed");
-    return pendingCommits.stream().mapToLong(commit -> commit.getDescriptor().sizeBytes()).sum();
+    return pendingCommits.stream()
+        .filter(commit -> !commit.isInRound())
+        .mapToLong(commit -> commit.getDescriptor().sizeBytes())
+        .sum();
   }
 
   /**
    * Chooses the next group, and gives the answers that follow from the writers' histories. Returns
-   * null if the term has ended.
+   * null if the term has ended, or the rounds in flight must end first. {@link #finishGroup}
+   * follows any other result.
    */
   @Nullable CommitGroup closeGroup(Snapshot head, long maxGroupBytes, long closeNanos) {
+    isDraining =
+        hasLastRoundFailed || pendingCommits.stream().anyMatch(PendingCommit::needsEmptyPipeline);
+    if (roundCount > 0 && isDraining) {
+      return null;
+    }
+
     CommitGroup.Limits limits =
         createLimits(
             admission.findDelayedBuckets(head, closeNanos),
@@ -139,6 +177,10 @@ final class CommitSequencer {
             closeNanos);
     restoreGate.updateHold(pendingCommits, closeNanos);
     CommitGroup group = new CommitGroup(term.getTableName(), head, limits, pendingCommits);
+    if (roundCount > 0 && (group.getCommits().isEmpty() || !group.getHistoryAnswers().isEmpty())) {
+      isDraining = true;
+      return null;
+    }
     if (!group.getHistoryAnswers().isEmpty()) {
       if (!term.confirmTerm()) {
         return null;
@@ -146,6 +188,10 @@ final class CommitSequencer {
       group.getHistoryAnswers().forEach(Runnable::run);
       environment.sendOutcomes().run();
     }
+    roundCount++;
+    hasUngroupedArrivals = false;
+    isLastGroupFull = group.isFull();
+    group.getCommits().forEach(commit -> commit.setInRound(true));
     return group;
   }
 
@@ -177,12 +223,15 @@ final class CommitSequencer {
         closeNanos);
   }
 
-  /**
-   * Follows the outcome of a result of {@link #closeGroup}. Its unresolved commits stay pending.
-   */
-  void finishGroup(CommitGroup group) {
+  /** Ends the round of a group. Its unresolved commits stay pending. */
+  void finishGroup(CommitGroup group, boolean isPublished) {
+    roundCount--;
+    group.getCommits().forEach(commit -> commit.setInRound(false));
+    hasLastRoundFailed = !isPublished && !group.getCommits().isEmpty();
     hasBacklog =
-        group.hasBacklog() || !group.getCommits().stream().allMatch(PendingCommit::isResolved);
+        hasUngroupedArrivals
+            || group.hasBacklog()
+            || !group.getCommits().stream().allMatch(PendingCommit::isResolved);
     pendingReviewNanos = group.getCloseNanos() + (hasBacklog ? 0 : RETRY_INTERVAL_NANOS);
     pendingCommits.removeIf(PendingCommit::isResolved);
   }
@@ -304,7 +353,9 @@ final class CommitSequencer {
   private List<PendingCommit> listCommitsToOtherNames(TableState state) {
     return pendingCommits.stream()
         .filter(commit ->
-            commit.findTableName() != null && !state.tableName().equals(commit.findTableName()))
+            !commit.isInRound()
+                && commit.findTableName() != null
+                && !state.tableName().equals(commit.findTableName()))
         .toList();
   }
 

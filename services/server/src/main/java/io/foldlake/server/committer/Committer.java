@@ -83,7 +83,7 @@ final class Committer {
             new CommitSequencer.Environment(
                 context::isSuspected, context.store()::hasSpaceForCommits, sessions::answerPolls),
             head,
-            settings.largeCommitBytes());
+            settings);
     pipeline = new PreparePipeline(context, counters, term, assignment);
     publisher = new SnapshotPublisher(scheduler, context.coordinator(), table.snapshotLog(), term);
     timestamps = new SnapshotTimestamps(context, state, head);
@@ -187,7 +187,7 @@ final class Committer {
                 HEAD_COPY_COUNT * sessions.getHead().heapBytes(),
                 () -> {
                   setWaitingForMemory(false);
-                  return reviewHead(loadHead());
+                  return runRoundsIfDue(loadHead());
                 });
     if (waitNanos > 0) {
       awaitWork(wakeup, Math.min(waitNanos, MAX_WAIT_NANOS));
@@ -237,8 +237,35 @@ final class Committer {
     return isSettled;
   }
 
-  /** Makes an attempt if one is due, and otherwise returns the time until the next. */
-  private long reviewHead(Snapshot head) {
+  /** Runs rounds until none is in flight, or else returns the time until one is due. */
+  private long runRoundsIfDue(Snapshot firstHead) {
+    reviewHead(firstHead);
+    long waitNanos = getNanosUntilAttempt();
+    updateSettled(waitNanos);
+    if (waitNanos > 0 || runLargeAttempt(firstHead)) {
+      return waitNanos;
+    }
+    startRound(firstHead);
+    Snapshot head = firstHead;
+    while (pipeline.getRoundCount() > 0) {
+      CommitGroup group = pipeline.getOldestGroup();
+      Snapshot base = head;
+      // The successors of a round that was not published are discarded.
+      head =
+          base == null
+              ? null
+              : finishRound(base, group, awaitResult(base, () -> pipeline.pollOldestRound(base)));
+      pipeline.removeOldestRound();
+      sequencer.finishGroup(group, head != null);
+      if (head != null && pipeline.getRoundCount() > 0) {
+        reviewHead(head);
+      }
+    }
+    return 0;
+  }
+
+  /** Brings the owners up to date, and tells them and the gateways of {@code head}. */
+  private void reviewHead(Snapshot head) {
     if (!areOwnersChosen && !suggestedOwners.isEmpty()) {
       areOwnersChosen = true;
       assignment.adoptOwners(suggestedOwners);
@@ -250,12 +277,6 @@ final class Committer {
     if (!sequencer.hasPendingCommits() && !pipeline.hasFullCompactions()) {
       publisher.releaseOrphanFloor();
     }
-    long waitNanos = getNanosUntilAttempt();
-    updateSettled(waitNanos);
-    if (waitNanos <= 0 && !runLargeAttempt(head)) {
-      runGroupAttempt(head);
-    }
-    return waitNanos;
   }
 
   private long getNanosUntilAttempt() {
@@ -290,7 +311,7 @@ final class Committer {
     return true;
   }
 
-  private void runGroupAttempt(Snapshot head) {
+  private void startRound(Snapshot head) {
     long closeNanos = scheduler.getNanoTime();
     assignment.addOwnersForBacklog(head, sequencer.collectArrivals(closeNanos));
     CommitGroup group = sequencer.closeGroup(head, getMaxGroupBytes(), closeNanos);
@@ -305,25 +326,41 @@ final class Committer {
     }
     assignment.recordReaderCount(sessions.getMaxReaderCount());
     pipeline.addRound(head, group);
-    finishRound(head, group, awaitResult(() -> pipeline.pollOldestRound(head)));
-    pipeline.removeOldestRound();
-    sequencer.finishGroup(group);
   }
 
-  private <T> T awaitResult(Supplier<@Nullable T> pollResult) {
+  /** Waits for a step of the oldest round, and starts the rounds that become due meanwhile. */
+  private <T> T awaitResult(Snapshot head, Supplier<@Nullable T> pollResult) {
     while (true) {
       CompletableFuture<Void> signal = term.getWakeup().renewSignal();
       T result = pollResult.get();
       if (result != null) {
         return result;
       }
-      scheduler.await(signal, PrepareRound.CHECK_INTERVAL);
+      long waitNanos =
+          canOverlap() ? sequencer.getNanosUntilOverlap(head, getMaxGroupBytes()) : Long.MAX_VALUE;
+      if (waitNanos <= 0) {
+        startRound(head);
+      } else {
+        scheduler.await(
+            signal, Duration.ofNanos(Math.min(waitNanos, PrepareRound.CHECK_INTERVAL.toNanos())));
+      }
     }
   }
 
-  private void finishRound(Snapshot head, CommitGroup group, PrepareOutcome outcome) {
+  /** The rounds hold their memory until all have ended, so they yield to other tables. */
+  private boolean canOverlap() {
+    return pipeline.getRoundCount() > 0
+        && pipeline.canOverlap()
+        && !term.isStopping()
+        && !table.snapshotLog().hasWaitingRounds();
+  }
+
+  /** Returns the new head, if the group was published. */
+  private @Nullable Snapshot finishRound(Snapshot head, CommitGroup group, PrepareOutcome outcome) {
     switch (outcome) {
-      case PrepareOutcome.Prepared prepared -> publishGroup(head, group, prepared);
+      case PrepareOutcome.Prepared prepared -> {
+        return publishGroup(head, group, prepared);
+      }
       case PrepareOutcome.RowsLost(var stageIds) -> sequencer.refuseLostCommits(stageIds);
       case PrepareOutcome.CommitsFailed(var failures) -> sequencer.failCommits(group, failures);
       case PrepareOutcome.GroupFailed(var cause) -> sequencer.failGroup(group, cause);
@@ -332,11 +369,13 @@ final class Committer {
         sequencer.isolateOrRefuseCommit(group, refusal);
       }
     }
+    return null;
   }
 
-  private void publishGroup(Snapshot head, CommitGroup group, PrepareOutcome.Prepared prepared) {
+  private @Nullable Snapshot publishGroup(
+      Snapshot head, CommitGroup group, PrepareOutcome.Prepared prepared) {
     if (group.getCommits().isEmpty() && prepared.buckets().isEmpty()) {
-      return;
+      return null;
     }
     RoundTimer timer = new RoundTimer(scheduler, group.getCloseNanos());
     timer.finishPrepare(prepared);
@@ -348,14 +387,14 @@ final class Committer {
             timestamps.beginPublication(),
             prepared.buckets(),
             prepared.changelogFiles(),
-            group.createWriterCommits(),
+            group.createWriterCommits(head.getSnapshotId() + 1),
             group.getNewDefinition());
     CompletableFuture<SnapshotPublisher.Outcome> publication =
         publisher.startPublication(
             head, delta, group.getCommits(), group.findRequiredRenameCount(), timer);
     var _ = publication.whenComplete((_, _) -> term.wakeCommitter());
     SnapshotPublisher.Outcome outcome =
-        awaitResult(() -> publication.isDone() ? Futures.join(publication) : null);
+        awaitResult(head, () -> publication.isDone() ? Futures.join(publication) : null);
     switch (outcome) {
       case SnapshotPublisher.Published(Snapshot snapshot, TableState state) -> {
         areOwnersChosen = true;
@@ -380,5 +419,6 @@ final class Committer {
       }
     }
     timestamps.endPublication(!(outcome instanceof SnapshotPublisher.Unknown));
+    return outcome instanceof SnapshotPublisher.Published published ? published.snapshot() : null;
   }
 }

@@ -103,8 +103,7 @@ final class CompactionTracker {
 
   private static boolean hasSameInputs(
       OwnerProtocol.AssignRequest first, OwnerProtocol.AssignRequest second) {
-    return Arrays.equals(first.buckets().buckets(), second.buckets().buckets())
-        && Arrays.equals(first.buckets().versions(), second.buckets().versions())
+    return first.buckets().hasSameVersions(second.buckets())
         && first.orphanFloor() == second.orphanFloor()
         && Arrays.equals(first.fullMergeBuckets(), second.fullMergeBuckets())
         && Arrays.equals(first.vacatedFileIds(), second.vacatedFileIds());

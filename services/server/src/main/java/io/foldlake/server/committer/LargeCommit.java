@@ -121,7 +121,9 @@ final class LargeCommit {
             List.of(commit),
             new OwnerProtocol.LargeCommitRound(preparationId, isLast));
     CompletableFuture<Void> signal = wakeup.renewSignal();
-    var round = new PrepareRound(assignment, base, requests, commit.getBuckets(), wakeup);
+    var round =
+        new PrepareRound(
+            assignment, base, requests, commit.getBuckets(), new SpeculativeCalls(), wakeup);
     PrepareOutcome result;
     do {
       context.scheduler().await(signal, PrepareRound.CHECK_INTERVAL);

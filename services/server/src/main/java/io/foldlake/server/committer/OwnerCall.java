@@ -3,6 +3,7 @@ package io.foldlake.server.committer;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
 import java.time.Duration;
 import java.util.BitSet;
@@ -69,6 +70,14 @@ final class OwnerCall {
         context
             .callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT)
             .whenComplete((_, _) -> endNanos = context.scheduler().getNanoTime());
+  }
+
+  /** Returns the versions that the call produces, or null if it produces none. */
+  CompletableFuture<@Nullable BucketVersions> getResultVersions() {
+    return response.handle((answer, failure) ->
+        failure == null && answer.isPrepared()
+            ? request.base().applyDeltas(answer.buckets())
+            : null);
   }
 
   /** Requires a completed {@link #response}. */

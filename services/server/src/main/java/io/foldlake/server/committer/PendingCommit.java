@@ -21,6 +21,7 @@ final class PendingCommit {
   private @Nullable Long delayedSinceNanos;
   private @Nullable GracePeriod gatewayGrace;
   private boolean isResolved;
+  private boolean isInRound;
   private boolean isIsolated;
   private boolean canHaveManifest;
   private int restartCount;
@@ -57,6 +58,23 @@ final class PendingCommit {
 
   boolean isResolved() {
     return isResolved;
+  }
+
+  /** Returns whether a round has the commit. Only that round's outcome can resolve it. */
+  boolean isInRound() {
+    return isInRound;
+  }
+
+  void setInRound(boolean newIsInRound) {
+    isInRound = newIsInRound;
+  }
+
+  /** Returns whether the commit's round needs a published base and can have no successor. */
+  boolean needsEmptyPipeline() {
+    return isIsolated
+        || descriptor.isTakeover()
+        || descriptor.alteration() != null
+        || descriptor.restore() != null;
   }
 
   boolean followsFailure() {

@@ -3,12 +3,15 @@ package io.foldlake.server.committer;
 import io.foldlake.rpc.Empty;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
+import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.metadata.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has the owners prepare groups and large commits, and install their compactions. Only the
  * committer's task changes it.
+ *
+ * <p>Rounds overlap. Only the oldest has a published base, and a {@link PrepareRound} that handles
+ * failures. The later ones make {@link SpeculativeCalls}, and are discarded unless it is published.
  */
 final class PreparePipeline {
+  private static final int MAX_ROUND_COUNT = 3;
   private static final long INSTALL_DELAY_NANOS = CommitQueue.GROUP_INTERVAL_NANOS * 3 / 2;
 
   private final ServerContext context;
@@ -31,11 +38,26 @@ final class PreparePipeline {
   private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
   private final List<FullCompaction> fullCompactions = new ArrayList<>();
   private final Deque<Round> rounds = new ArrayDeque<>();
+
+  /** By owner, its versions after all rounds, if its first call counts in each. */
+  private final Map<String, CompletableFuture<@Nullable BucketVersions>> lastVersionsByOwner =
+      new HashMap<>();
+
+  /** The owners when the pipeline was last empty. */
+  private List<String> firstOwners = List.of();
+
+  /** Whether a call was repeated since then, so that {@link #lastVersionsByOwner} is outdated. */
+  private boolean hasRepeatedCalls;
+
   private @Nullable PrepareRound oldestPrepare;
   private volatile @Nullable LargeCommit largeCommit;
 
   /** A group from its close to its outcome, and the buckets that it can change. */
-  private record Round(CommitGroup group, BitSet buckets, PrepareRequests requests) {}
+  private record Round(
+      CommitGroup group,
+      BitSet buckets,
+      PrepareRequests requests,
+      SpeculativeCalls speculativeCalls) {}
 
   PreparePipeline(
       ServerContext context,
@@ -152,6 +174,17 @@ final class PreparePipeline {
     }
   }
 
+  /** Returns whether another round can follow those in flight. */
+  boolean canOverlap() {
+    LargeCommit current = largeCommit;
+    return rounds.size() < MAX_ROUND_COUNT
+        && !hasRepeatedCalls
+        // A round without commits need not get a snapshot id.
+        && !rounds.getLast().group().getCommits().isEmpty()
+        && (current == null || !current.isReady())
+        && firstOwners.equals(assignment.getBucketOwners());
+  }
+
   /** Adds a round that applies {@code group} and the finished compactions. */
   void addRound(Snapshot head, CommitGroup group) {
     BitSet buckets = (BitSet) group.getBuckets().clone();
@@ -161,11 +194,56 @@ final class PreparePipeline {
             buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
     var requests =
         new PrepareRequests(context, term.getLatestState(), head, group.getCommits(), null);
-    rounds.addLast(new Round(group, buckets, requests));
+    var round = new Round(group, buckets, requests, new SpeculativeCalls());
+    if (rounds.isEmpty()) {
+      lastVersionsByOwner.clear();
+      firstOwners = assignment.getBucketOwners();
+      hasRepeatedCalls = false;
+      for (OwnerCall call : startOldestRound(head, round).getOpenCalls()) {
+        lastVersionsByOwner.put(call.nodeId, call.getResultVersions());
+      }
+    } else {
+      startSpeculativeCalls(head, round);
+    }
+    rounds.addLast(round);
   }
 
-  boolean hasRounds() {
-    return !rounds.isEmpty();
+  private void startSpeculativeCalls(Snapshot head, Round round) {
+    counters.addCount("overlapped_rounds", 1);
+    long baseSnapshotId = head.getSnapshotId() + rounds.size();
+    assignment
+        .getBucketsByOwner()
+        .forEach((nodeId, buckets) -> {
+          if (buckets.intersects(round.buckets())) {
+            CompletableFuture<@Nullable BucketVersions> base =
+                lastVersionsByOwner
+                    .computeIfAbsent(
+                        nodeId,
+                        _ ->
+                            CompletableFuture.completedFuture(
+                                BucketVersions.describeBuckets(head, head, buckets)))
+                    .thenApply(
+                        versions -> versions == null ? null : versions.advanceTo(baseSnapshotId));
+            lastVersionsByOwner.put(
+                nodeId, round.speculativeCalls().addCall(round.requests(), nodeId, buckets, base));
+          }
+        });
+  }
+
+  private PrepareRound startOldestRound(Snapshot head, Round round) {
+    oldestPrepare =
+        new PrepareRound(
+            assignment,
+            head,
+            round.requests(),
+            round.buckets(),
+            round.speculativeCalls(),
+            term.getWakeup());
+    return oldestPrepare;
+  }
+
+  int getRoundCount() {
+    return rounds.size();
   }
 
   CommitGroup getOldestGroup() {
@@ -178,11 +256,9 @@ final class PreparePipeline {
     if (round.buckets().isEmpty()) {
       return PrepareOutcome.Prepared.EMPTY;
     }
-    if (oldestPrepare == null) {
-      oldestPrepare =
-          new PrepareRound(assignment, head, round.requests(), round.buckets(), term.getWakeup());
-    }
-    PrepareOutcome outcome = oldestPrepare.pollOutcome(term.isStopping());
+    PrepareRound prepare = oldestPrepare == null ? startOldestRound(head, round) : oldestPrepare;
+    PrepareOutcome outcome = prepare.pollOutcome(term.isStopping());
+    hasRepeatedCalls |= prepare.hasRepeatedCalls();
     if (outcome instanceof PrepareOutcome.Prepared) {
       long prepareNanos = context.scheduler().getNanoTime() - round.group().getCloseNanos();
       assignment.recordPrepareTime(prepareNanos);
@@ -192,7 +268,7 @@ final class PreparePipeline {
   }
 
   void removeOldestRound() {
-    rounds.removeFirst();
+    rounds.removeFirst().speculativeCalls().cancelCalls();
     oldestPrepare = null;
   }
 }

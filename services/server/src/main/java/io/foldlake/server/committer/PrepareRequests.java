@@ -38,7 +38,7 @@ final class PrepareRequests {
   }
 
   /** Asks a worker to apply the group to {@code base}, which names exactly {@code buckets}. */
-  OwnerCall callOwner(String nodeId, BitSet buckets, BucketVersions base) {
+  OwnerCall callOwner(String nodeId, BitSet buckets, BucketVersions base, boolean isSpeculative) {
     return new OwnerCall(
         context,
         nodeId,
@@ -48,6 +48,7 @@ final class PrepareRequests {
             context.scheduler().generateRandomLong(),
             state.tableId(),
             base,
+            isSpeculative,
             state.collectionEpoch(),
             stageGroups.selectGroups(buckets),
             samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),

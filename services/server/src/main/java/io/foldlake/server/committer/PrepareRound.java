@@ -46,6 +46,8 @@ final class PrepareRound {
   /** The unanswered calls whose buckets were given to other workers. */
   private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
+  private boolean hasRepeatedCalls;
+
   /**
    * Starts to prepare {@code buckets}, with all other buckets of their owners.
    *
@@ -57,6 +59,7 @@ final class PrepareRound {
       Snapshot base,
       PrepareRequests requests,
       BitSet buckets,
+      SpeculativeCalls speculativeCalls,
       Wakeup wakeup) {
 
     this.assignment = assignment;
@@ -67,9 +70,13 @@ final class PrepareRound {
         .getBucketsByOwner()
         .forEach((nodeId, ownedBuckets) -> {
           if (ownedBuckets.intersects(buckets)) {
-            calls.add(callOwner(nodeId, ownedBuckets));
+            OwnerCall call =
+                speculativeCalls.takeCall(
+                    nodeId, BucketVersions.describeBuckets(base, base, ownedBuckets));
+            calls.add(call == null ? callOwner(nodeId, ownedBuckets) : call);
           }
         });
+    speculativeCalls.cancelCalls();
     // Only the last of the results, and any failure, needs the caller's task.
     AtomicInteger missingCount = new AtomicInteger(calls.size());
     for (OwnerCall call : calls) {
@@ -80,6 +87,16 @@ final class PrepareRound {
             }
           });
     }
+  }
+
+  /** Returns the calls that have no result yet. */
+  List<OwnerCall> getOpenCalls() {
+    return calls;
+  }
+
+  /** Returns whether any bucket has needed a second call. */
+  boolean hasRepeatedCalls() {
+    return hasRepeatedCalls;
   }
 
   /** Handles the answers and the silent owners. Returns null while calls remain. Does not block. */
@@ -112,6 +129,10 @@ final class PrepareRound {
   private @Nullable PrepareOutcome handleResponse(
       OwnerCall call, OwnerProtocol.PrepareResponse response) {
     calls.remove(call);
+    if (response.isBaseUnknown()) {
+      replaceCall(call, call.nodeId, call.buckets).reassignmentCount = call.reassignmentCount;
+      return null;
+    }
     if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
       return null;
     }
@@ -207,6 +228,7 @@ final class PrepareRound {
       if (call.response.isDone()
           && replacedCalls.remove(call)
           && !call.hasError()
+          && !call.response.resultNow().isBaseUnknown()
           && call.response.resultNow().lostStageIds().isEmpty()) {
         // The buckets of a replacement are a subset of those of the call that it replaces.
         Predicate<OwnerCall> isReplacement =
@@ -268,6 +290,7 @@ final class PrepareRound {
   private OwnerCall replaceCall(OwnerCall replaced, String nodeId, BitSet buckets) {
     OwnerCall call = callOwner(nodeId, buckets);
     call.reassignmentCount = replaced.reassignmentCount + 1;
+    hasRepeatedCalls = true;
     calls.add(call);
     watchCall(call);
     return call;
@@ -278,6 +301,7 @@ final class PrepareRound {
   }
 
   private OwnerCall callOwner(String nodeId, BitSet buckets) {
-    return requests.callOwner(nodeId, buckets, BucketVersions.describeBuckets(base, base, buckets));
+    return requests.callOwner(
+        nodeId, buckets, BucketVersions.describeBuckets(base, base, buckets), false);
   }
 }

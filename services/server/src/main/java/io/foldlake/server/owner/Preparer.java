@@ -100,7 +100,13 @@ final class Preparer {
               + " writes to are at the reserve for compaction");
     }
     PrepareTimer timer = new PrepareTimer(context.scheduler());
-    BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.base());
+    BucketStateCache.OwnedBuckets owned =
+        request.isSpeculative()
+            ? table.bucketStates().findCachedBuckets(request.base())
+            : table.bucketStates().resolveOwnedBuckets(request.base());
+    if (owned == null) {
+      return OwnerProtocol.PrepareResponse.BASE_UNKNOWN;
+    }
     SortedMap<Integer, BucketState> states = owned.states();
     TableEngine.PrepareBase base =
         new TableEngine.PrepareBase(
@@ -130,6 +136,7 @@ final class Preparer {
         deltas,
         result.changelogFiles(),
         List.of(),
+        false,
         false,
         null,
         null,

@@ -1,8 +1,10 @@
 package io.foldlake.server.protocol;
 
+import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.Snapshot;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,25 @@ public record BucketVersions(
     long definitionSnapshotId,
     int[] buckets,
     long[] versions) {
+  public boolean hasSameVersions(BucketVersions other) {
+    return Arrays.equals(buckets, other.buckets) && Arrays.equals(versions, other.versions);
+  }
+
+  /**
+   * Returns the versions in the successor that {@code deltas} produce, which has no manifest yet.
+   */
+  public BucketVersions applyDeltas(List<BucketDelta> deltas) {
+    long[] newVersions = versions.clone();
+    deltas.forEach(
+        delta -> newVersions[Arrays.binarySearch(buckets, delta.bucket())] = delta.version());
+    return new BucketVersions(null, snapshotId + 1, definitionSnapshotId, buckets, newVersions);
+  }
+
+  /** Returns the same versions as those of a later snapshot, which has no manifest yet. */
+  public BucketVersions advanceTo(long laterSnapshotId) {
+    return new BucketVersions(null, laterSnapshotId, definitionSnapshotId, buckets, versions);
+  }
+
   public static BucketVersions describeBuckets(Snapshot head, Snapshot snapshot, BitSet bucketSet) {
     int[] buckets = bucketSet.stream().toArray();
     long[] versions = new long[buckets.length];

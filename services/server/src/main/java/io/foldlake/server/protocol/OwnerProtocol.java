@@ -52,6 +52,7 @@ public final class OwnerProtocol {
   /**
    * Asks an owner to apply commits to {@code base}.
    *
+   * @param isSpeculative whether {@code base} is not known to be published
    * @param stageGroups in commit order
    * @param samples in position order
    * @param largeCommit set if the only commit is prepared in several rounds
@@ -60,6 +61,7 @@ public final class OwnerProtocol {
       long requestId,
       String tableId,
       BucketVersions base,
+      boolean isSpeculative,
       long epoch,
       List<StageGroup> stageGroups,
       List<SizeSample> samples,
@@ -86,16 +88,22 @@ public final class OwnerProtocol {
    *
    * @param isGatewayUnreachable whether a commit was lost because this owner could not reach its
    *     gateway, which is not suspected
+   * @param isBaseUnknown whether the owner lacks the base of a speculative request
    */
   public record PrepareResponse(
       List<BucketDelta> buckets,
       List<ChangelogFile> changelogFiles,
       List<Long> lostStageIds,
       boolean isGatewayUnreachable,
+      boolean isBaseUnknown,
       @Nullable Refusal refusal,
       @Nullable CommitFailure failure,
       StageTimes times,
       Map<String, Long> fetchMicrosByGateway) {
+    public static final PrepareResponse BASE_UNKNOWN =
+        new PrepareResponse(
+            List.of(), List.of(), List.of(), false, true, null, null, StageTimes.NONE, Map.of());
+
     public static PrepareResponse reportLostRows(
         List<Long> stageIds, boolean isGatewayUnreachable) {
       return createEmpty(stageIds, isGatewayUnreachable, null, null);
@@ -119,6 +127,7 @@ public final class OwnerProtocol {
           List.of(),
           lostStageIds,
           isGatewayUnreachable,
+          false,
           refusal,
           failure,
           StageTimes.NONE,
@@ -126,7 +135,7 @@ public final class OwnerProtocol {
     }
 
     public boolean isPrepared() {
-      return lostStageIds.isEmpty() && refusal == null && failure == null;
+      return lostStageIds.isEmpty() && !isBaseUnknown && refusal == null && failure == null;
     }
   }
 

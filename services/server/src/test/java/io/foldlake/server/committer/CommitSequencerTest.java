@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.store.MemoryObjectStore;
@@ -30,7 +31,7 @@ class CommitSequencerTest {
           table.term,
           new CommitSequencer.Environment(suspectedNodeIds::contains, () -> hasDiskSpace, () -> {}),
           table.head,
-          MAX_BYTES);
+          ServerSettings.createDefault(1L << 30, 2));
 
   private PendingCommit submitCommit(String gatewayNodeId, String writerId, long sequence) {
     PendingCommit commit = table.createCommit(gatewayNodeId, writerId, sequence);
@@ -48,10 +49,12 @@ class CommitSequencerTest {
   }
 
   private void publishGroup(CommitGroup group) {
-    var delta = new SnapshotDelta(0, List.of(), List.of(), group.createWriterCommits());
+    var delta =
+        new SnapshotDelta(
+            0, List.of(), List.of(), group.createWriterCommits(table.head.getSnapshotId() + 1));
     table.head = table.log.writeSnapshot(table.head, delta, 0, CommitterFixture.TERM).snapshot();
     sequencer.acknowledgeGroup(group, table.head.getSnapshotId());
-    sequencer.finishGroup(group);
+    sequencer.finishGroup(group, true);
   }
 
   @Test
@@ -101,7 +104,7 @@ class CommitSequencerTest {
     CommitGroup both = closeGroup();
     sequencer.isolateOrRefuseCommit(
         both, new OwnerProtocol.Refusal(1, ErrorCode.INVALID_ARGUMENT, "overflow"));
-    sequencer.finishGroup(both);
+    sequencer.finishGroup(both, false);
 
     publishGroup(closeGroup());
     assertThat(table.findOutcome(valid)).isEqualTo(new CommitResult(1, 0, false));
@@ -124,7 +127,7 @@ class CommitSequencerTest {
         group,
         List.of(
             new OwnerProtocol.CommitFailure(new int[] {0}, ErrorCode.DATA_UNAVAILABLE, "lost")));
-    sequencer.finishGroup(group);
+    sequencer.finishGroup(group, false);
 
     assertThat(table.findOutcome(successor)).isEqualTo(ErrorCode.TEMPORARILY_REFUSED);
     assertThat(closeGroup().getCommits()).containsExactly(other);
@@ -144,9 +147,9 @@ class CommitSequencerTest {
   void reportsBackpressureAfterFiveSecondsWithoutDiskSpace() {
     PendingCommit commit = submitCommit("n1", "a", 1);
     hasDiskSpace = false;
-    sequencer.finishGroup(closeGroup());
+    sequencer.finishGroup(closeGroup(), false);
     table.clock.advanceMillis(4999);
-    sequencer.finishGroup(closeGroup());
+    sequencer.finishGroup(closeGroup(), false);
     assertThat(table.findOutcome(commit)).isNull();
 
     table.clock.advanceMillis(1);

@@ -131,6 +131,7 @@ final class Scenario {
         sizeLimits,
         Duration.ofHours(1),
         Duration.ofSeconds(30),
+        ServerSettings.GROUP_INTERVAL,
         compactionDelay);
   }
 

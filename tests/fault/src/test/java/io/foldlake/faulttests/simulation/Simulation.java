@@ -93,6 +93,8 @@ final class Simulation {
         chooseValue(new SizeLimits(1024, 8), new SizeLimits(8192, 64), SizeLimits.DEFAULT),
         Duration.ofMillis(chooseValue(700, 3000)),
         Duration.ofMillis(seed % 4 == 1 ? 100 : 30_000),
+        // Simulated rounds are short, so they rarely overlap at the default interval.
+        seed % 3 == 2 ? Duration.ZERO : ServerSettings.GROUP_INTERVAL,
         Duration.ofMillis(chooseValue(0, 0, 0, 300)));
   }
 
@@ -129,6 +131,7 @@ final class Simulation {
         List.of(
             "large_commit_attempts",
             "refused_attempts",
+            "overlapped_rounds",
             "suspended_tables",
             "row_file_build_count",
             "row_file_hit_count")) {
