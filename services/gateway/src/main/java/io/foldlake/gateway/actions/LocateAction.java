@@ -60,7 +60,7 @@ public final class LocateAction {
     if (ownerCount < 2) {
       return false;
     }
-    TableState state = table.readHead().state();
+    TableState state = table.readState();
     long startId =
         Math.max(
             state.changelogFloor(),

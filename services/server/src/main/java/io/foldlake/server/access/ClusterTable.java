@@ -99,7 +99,12 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public TableDefinition getDefinition() {
-    return resolver.readThroughHead(Snapshot::getDefinition);
+    return resolver.readDefinition();
+  }
+
+  @Override
+  public TableState readState() {
+    return resolver.readState();
   }
 
   @Override
@@ -225,11 +230,7 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public List<ChangelogFile> getChangelogFiles(long snapshotId) {
-    return resolver.readChangelogFiles(
-        snapshotId - 1,
-        () ->
-            resolver.readThroughHead(
-                head -> table.snapshotLog().getChangelogFiles(head, snapshotId)));
+    return resolver.listChangelogFiles(snapshotId);
   }
 
   @Override
@@ -268,11 +269,7 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public long getTimestampMillis(long snapshotId) {
-    return resolver.readChangelogFiles(
-        snapshotId,
-        () ->
-            resolver.readThroughHead(
-                head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
+    return resolver.readTimestampMillis(snapshotId);
   }
 
   @Override

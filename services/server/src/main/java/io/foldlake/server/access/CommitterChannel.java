@@ -9,6 +9,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.RecordCodec;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.LocalTable;
@@ -16,6 +17,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.RoutingHints;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -142,6 +144,7 @@ final class CommitterChannel {
       synchronized (this) {
         if (!isInUse()) {
           isRunning = false;
+          head.clearChanges();
           openChannels.removeChannel(table.tableId(), this);
           return;
         }
@@ -265,6 +268,10 @@ final class CommitterChannel {
         hints = response.hints();
         ownerCount = Set.copyOf(bucketOwners).size();
         ownersSignal.complete(null);
+      }
+      for (ByteBuffer changes : response.changes()) {
+        head.addChanges(
+            RecordCodec.decodeRecord(changes, CommitterProtocol.PublishedChanges.class));
       }
       head.observeHead(response.snapshotId(), response.manifestName());
       response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));

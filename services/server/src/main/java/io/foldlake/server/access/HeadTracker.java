@@ -2,8 +2,10 @@ package io.foldlake.server.access;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.server.protocol.CommitterProtocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * later one. Thread-safe.
  */
 final class HeadTracker {
+  /** As many snapshots as a live reader can be behind. */
+  private static final int PUSHED_SNAPSHOT_COUNT = 32;
+
+  private final TreeMap<Long, CommitterProtocol.PublishedChanges> changesBySnapshotId =
+      new TreeMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private long snapshotId;
   private @Nullable String manifestName;
@@ -41,6 +48,22 @@ final class HeadTracker {
       readerCount = reached.size();
     }
     reached.forEach(waiter -> waiter.future().complete(headSnapshotId));
+  }
+
+  synchronized void addChanges(CommitterProtocol.PublishedChanges changes) {
+    changesBySnapshotId.put(changes.snapshotId(), changes);
+    if (changesBySnapshotId.size() > PUSHED_SNAPSHOT_COUNT) {
+      changesBySnapshotId.pollFirstEntry();
+    }
+  }
+
+  synchronized void clearChanges() {
+    changesBySnapshotId.clear();
+  }
+
+  /** Returns null if the committer has not pushed that snapshot to this gateway recently. */
+  synchronized CommitterProtocol.@Nullable PublishedChanges findChanges(long publishedSnapshotId) {
+    return changesBySnapshotId.get(publishedSnapshotId);
   }
 
   synchronized CompletableFuture<Long> awaitSnapshotAfter(long afterSnapshotId) {

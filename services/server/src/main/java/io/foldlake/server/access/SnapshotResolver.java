@@ -6,7 +6,10 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +23,7 @@ final class SnapshotResolver {
   private final LocalTable table;
   private final HeadTracker headTracker;
   private final OpenSnapshots openSnapshots;
+  private volatile TableDefinition lastDefinition;
 
   SnapshotResolver(
       Coordinator coordinator,
@@ -30,6 +34,7 @@ final class SnapshotResolver {
     this.coordinator = coordinator;
     this.table = table;
     this.headTracker = headTracker;
+    lastDefinition = table.initialDefinition();
   }
 
   TableState readState() {
@@ -47,6 +52,38 @@ final class SnapshotResolver {
               state.headSnapshotId(), () -> table.snapshotLog().loadHead(state.headManifest()));
       return new TableHandle.TableHead(state, head);
     });
+  }
+
+  /** Returns the definition of the latest known head. */
+  TableDefinition readDefinition() {
+    var pushed = headTracker.findChanges(headTracker.getSnapshotId());
+    TableDefinition definition = lastDefinition;
+    if (pushed == null || pushed.definitionSnapshotId() != definition.history().snapshotId()) {
+      definition = readThroughHead(Snapshot::getDefinition);
+      lastDefinition = definition;
+    }
+    return definition;
+  }
+
+  List<ChangelogFile> listChangelogFiles(long snapshotId) {
+    var pushed = headTracker.findChanges(snapshotId);
+    return readChangelogFiles(
+        snapshotId - 1,
+        () ->
+            pushed != null
+                ? pushed.changelogFiles()
+                : readThroughHead(head -> table.snapshotLog().getChangelogFiles(head, snapshotId)));
+  }
+
+  long readTimestampMillis(long snapshotId) {
+    var pushed = headTracker.findChanges(snapshotId);
+    return readChangelogFiles(
+        snapshotId,
+        () ->
+            pushed != null
+                ? pushed.timestampMillis()
+                : readThroughHead(
+                    head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
   }
 
   /** Returns a cached head, or null if there is none or a later one is known. */

@@ -47,6 +47,11 @@ public interface TableHandle {
 
   TableHead readHead();
 
+  /** Returns the state of {@link #readHead}, which needs no manifest. */
+  default TableState readState() {
+    return readHead().state();
+  }
+
   /** The coordinator's state, and a reader of its latest snapshot, which the caller closes. */
   record PinnedHead(TableState state, SnapshotReader reader) {}
 

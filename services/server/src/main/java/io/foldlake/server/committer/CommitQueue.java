@@ -105,6 +105,10 @@ final class CommitQueue {
     return arrivals;
   }
 
+  synchronized boolean isLoaded(long nowNanos) {
+    return isLoaded && nowNanos - lastCloseNanos < 2 * GROUP_INTERVAL_NANOS;
+  }
+
   synchronized long getLastCloseNanos() {
     return lastCloseNanos;
   }

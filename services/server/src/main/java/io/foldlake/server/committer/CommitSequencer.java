@@ -99,6 +99,12 @@ final class CommitSequencer {
     return pendingCommits.stream().anyMatch(commit -> !commit.isResolved());
   }
 
+  /** Returns whether commits keep arriving, and no bucket is about to delay them. */
+  boolean expectsGroup(Snapshot head) {
+    return queue.isLoaded(scheduler.getNanoTime())
+        && AdmissionControl.hasHeadroom(head, roundCount + 1);
+  }
+
   long getNanosSinceClose() {
     return scheduler.getNanoTime() - queue.getLastCloseNanos();
   }

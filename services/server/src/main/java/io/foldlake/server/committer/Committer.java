@@ -273,7 +273,7 @@ final class Committer {
     assignment.updateAssignment(head);
     sessions.setHead(head, assignment);
     sessions.answerPolls();
-    pipeline.sendAssignments(head);
+    pipeline.sendAssignments(head, sequencer.expectsGroup(head));
     if (!sequencer.hasPendingCommits() && !pipeline.hasFullCompactions()) {
       publisher.releaseOrphanFloor();
     }
@@ -399,7 +399,7 @@ final class Committer {
       case SnapshotPublisher.Published(Snapshot snapshot, TableState state) -> {
         areOwnersChosen = true;
         maintenance.recordHead(state, snapshot);
-        sessions.setHead(snapshot, assignment);
+        sessions.pushSnapshot(snapshot, prepared.changelogFiles(), assignment);
         sequencer.acknowledgeGroup(group, snapshot.getSnapshotId());
         pipeline.recordPublication(group);
         counters.addCount("commits", group.getCommits().size());

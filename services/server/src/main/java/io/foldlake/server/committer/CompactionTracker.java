@@ -53,7 +53,8 @@ final class CompactionTracker {
       TableState state,
       Snapshot head,
       SortedMap<String, BitSet> bucketsByOwner,
-      FullCompaction.RemainingWork requestedWork) {
+      FullCompaction.RemainingWork requestedWork,
+      boolean needsNotice) {
     long nowNanos = context.scheduler().getNanoTime();
     SortedMap<String, OwnerProtocol.AssignRequest> requests = new TreeMap<>();
     synchronized (this) {
@@ -73,7 +74,8 @@ final class CompactionTracker {
                 state.collectionEpoch(),
                 state.orphanFloor(),
                 requestedWork.buckets().toLongArray(),
-                requestedWork.fileIds().stream().mapToLong(Long::longValue).toArray());
+                requestedWork.fileIds().stream().mapToLong(Long::longValue).toArray(),
+                needsNotice);
         if (owner.lastRequest != null
             && hasSameInputs(owner.lastRequest, request)
             && nowNanos - owner.nextRequestNanos < 0) {

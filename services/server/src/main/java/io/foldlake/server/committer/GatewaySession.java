@@ -151,6 +151,7 @@ final class GatewaySession {
         request.outcomeCount() == firstOutcomeNumber ? List.copyOf(outcomes) : List.of(),
         head.snapshotId(),
         head.manifestName(),
+        sessions.listChangesAfter(request.snapshotId()),
         head.assignmentVersion(),
         head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
         head.assignmentVersion() == request.assignmentVersion() ? RoutingHints.NONE : head.hints(),

@@ -96,8 +96,12 @@ final class PreparePipeline {
     return fullCompactions.isEmpty() && compactions.isSettled();
   }
 
-  /** Lets the owners plan the compactions of {@code head}. */
-  void sendAssignments(Snapshot head) {
+  /**
+   * Lets the owners plan the compactions of {@code head}.
+   *
+   * @param expectsGroup whether a group will soon install the finished ones in any case
+   */
+  void sendAssignments(Snapshot head, boolean expectsGroup) {
     for (var request = compactionRequests.poll();
         request != null;
         request = compactionRequests.poll()) {
@@ -108,7 +112,8 @@ final class PreparePipeline {
         term.getLatestState(),
         head,
         assignment.getBucketsByOwner(),
-        FullCompaction.collectRemainingWork(fullCompactions));
+        FullCompaction.collectRemainingWork(fullCompactions),
+        !expectsGroup || hasFullCompactions());
   }
 
   /** Returns the time until finished compactions get a snapshot, or {@code Long.MAX_VALUE}. */

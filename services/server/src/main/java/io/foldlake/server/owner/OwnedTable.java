@@ -159,7 +159,9 @@ final class OwnedTable {
     synchronized (runningEpochs) {
       runningEpochs.remove(epoch);
     }
-    if (table.engine().hasFinishedCompactions() && !isCommitterNotified.getAndSet(true)) {
+    if (requireNonNull(latestRequest).needsNotice()
+        && table.engine().hasFinishedCompactions()
+        && !isCommitterNotified.getAndSet(true)) {
       // A lost notice only delays the installation until the committer's next assignment.
       var _ =
           context.callNode(

@@ -6,9 +6,11 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableAudit;
+import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +191,7 @@ public final class CommitterProtocol {
   /**
    * The outcomes after the requested count, and the published head.
    *
+   * @param changes the encoded {@link PublishedChanges} of some snapshots that the gateway lacks
    * @param bucketOwners node ids by bucket; empty if the gateway has {@code assignmentVersion}
    * @param hints sent with {@code bucketOwners}
    * @param isClosed whether the committer has stopped and no outcome follows
@@ -197,10 +200,18 @@ public final class CommitterProtocol {
       List<CommitOutcome> outcomes,
       long snapshotId,
       @Nullable String manifestName,
+      List<ByteBuffer> changes,
       long assignmentVersion,
       List<String> bucketOwners,
       RoutingHints hints,
       boolean isClosed) {}
+
+  /** What a gateway needs of a published snapshot to stream it without reading its manifest. */
+  public record PublishedChanges(
+      long snapshotId,
+      long timestampMillis,
+      long definitionSnapshotId,
+      List<ChangelogFile> changelogFiles) {}
 
   /** Reports that an owner has a compaction to install. */
   public record CompactionNotice(String tableId, String ownerNodeId) {}

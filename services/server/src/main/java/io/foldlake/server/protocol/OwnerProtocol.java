@@ -169,6 +169,7 @@ public final class OwnerProtocol {
    * @param requestNumber orders the requests of one term
    * @param fullMergeBuckets the bit set of the buckets that a requested compaction still waits for
    * @param vacatedFileIds the data files whose slices it moves to new files
+   * @param needsNotice whether to report a finished compaction before the next request
    */
   public record AssignRequest(
       String tableId,
@@ -179,7 +180,8 @@ public final class OwnerProtocol {
       long epoch,
       long orphanFloor,
       long[] fullMergeBuckets,
-      long[] vacatedFileIds) {}
+      long[] vacatedFileIds,
+      boolean needsNotice) {}
 
   /**
    * The state of the owner's compactions; {@code minimumEpoch} is the least epoch of those that
