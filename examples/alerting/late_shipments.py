@@ -1,7 +1,8 @@
 """The job: keeps a table of the late shipments in step with the shipments table, exactly once."""
 
 import json
-import time
+import logging
+import threading
 from dataclasses import asdict, dataclass, replace
 
 import pyarrow as pa
@@ -97,10 +98,29 @@ class AlertingJob:
         self.source.delete_tag(self.name)
 
     def follow_changes(self) -> None:
-        """Run until an error. A commit takes all snapshots that were published during the previous one."""
+        """Run until an error."""
+        is_stopped = threading.Event()
+        threading.Thread(target=self.advance_consumer, args=[is_stopped], daemon=True).start()
+        try:
+            self.commit_changes()
+        finally:
+            is_stopped.set()
+
+    def advance_consumer(self, is_stopped: threading.Event) -> None:
+        """The consumer only keeps the changelog, so it may be behind the position but never ahead."""
+        saved_snapshot_id = None
+        while not is_stopped.wait(CONSUMER_INTERVAL_SECONDS):
+            if (snapshot_id := self.position.get_snapshot_id()) != saved_snapshot_id:
+                try:
+                    self.source.set_consumer(self.name, snapshot_id)
+                    saved_snapshot_id = snapshot_id
+                except foldlake.FoldlakeError as error:
+                    logging.getLogger(__name__).warning("Cannot set consumer=%s: %s", self.name, error)
+
+    def commit_changes(self) -> None:
+        """A commit takes all snapshots that were published during the previous one."""
         alerts = []
         latest_snapshot_id = 0
-        consumer_deadline = 0.0
         start = self.position.get_snapshot_id()
         # In the current schema, a column that was dropped and added again would have null before-images.
         if self.position.schema_snapshot_id is None:
@@ -120,10 +140,6 @@ class AlertingJob:
                 continue
             self.commit_alerts(alerts, replace(self.position, snapshot_id=snapshot.snapshot_id))
             alerts = []
-            if time.monotonic() >= consumer_deadline:
-                # The consumer only keeps the changelog, so it may be behind the position but never ahead.
-                self.source.set_consumer(self.name, snapshot.snapshot_id)
-                consumer_deadline = time.monotonic() + CONSUMER_INTERVAL_SECONDS
             latest_snapshot_id = self.source.describe_table()["snapshot_id"]
 
     def commit_alerts(self, alerts: list[pa.Table], position: Position) -> None:

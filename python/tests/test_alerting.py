@@ -129,6 +129,16 @@ def test_survives_killed_and_paused_jobs_and_a_killed_node(cluster: Cluster, exa
     assert len(alerts) == len(set(alerts)) > 0
 
 
+def test_advances_its_consumer_to_the_last_snapshot_of_an_idle_table(example: Example) -> None:
+    example.start_job()
+    wait_until(lambda: example.read_position().get("scanned_row_count", 0) is None)
+    for version in range(1, 4):
+        snapshot_id = example.source.upsert_rows(generate_shipments([1], version)).snapshot_id
+        wait_until(lambda: example.read_position()["snapshot_id"] == snapshot_id)  # noqa: B023
+
+    wait_until(lambda: example.source.list_consumers()[example.target.name] == snapshot_id)
+
+
 def test_resumes_the_initial_scan_after_its_committed_rows(example: Example) -> None:
     rows = generate_shipments(list(range(30_000)), 1, carrier="c" * 1000)
     snapshot_id = example.source.create_tag(example.target.name, example.source.upsert_rows(rows).snapshot_id)
