@@ -19,6 +19,7 @@
     <module>core/runtime</module>
     <module>core/store</module>
     <module>services/rpc</module>
+    <module>services/http</module>
     <module>services/cluster</module>
     <module>core/format</module>
     <module>core/changelog</module>

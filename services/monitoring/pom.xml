@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foldlake</groupId>
       <artifactId>foldlake-server</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -2,8 +2,8 @@ package io.foldlake.iceberg;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.http.HttpExchange;
 import java.io.IOException;
 
 /** A failed request, with its names in the catalog's protocol and in S3's. */
@@ -27,13 +27,12 @@ record HttpError(int status, String catalogType, String s3Code, String message) 
   void sendAsJson(HttpExchange exchange) throws IOException {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     body.putObject("error").put("message", message).put("type", catalogType).put("code", status);
-    Responses.sendJson(exchange, status, body);
+    exchange.sendText(status, "application/json", body.toString());
   }
 
   void sendAsXml(HttpExchange exchange) throws IOException {
     String text = message.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
-    Responses.sendText(
-        exchange,
+    exchange.sendText(
         status,
         "application/xml",
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>%s</Code><Message>%s</Message></Error>"

@@ -1,9 +1,9 @@
 package io.foldlake.iceberg;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.http.HttpExchange;
+import io.foldlake.http.HttpHandler;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableService;
@@ -49,14 +49,13 @@ public final class IcebergHandler implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    boolean isCatalogRequest = exchange.getRequestURI().getPath().startsWith(CATALOG_PATH);
+  public void serveRequest(HttpExchange exchange) throws IOException {
+    boolean isCatalogRequest = exchange.getUri().getPath().startsWith(CATALOG_PATH);
     try {
-      if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+      if (!Set.of("GET", "HEAD").contains(exchange.getMethod())) {
         throw new FoldlakeException(
             ErrorCode.PERMISSION_DENIED,
-            "method=%s is refused: Iceberg access is read-only"
-                .formatted(exchange.getRequestMethod()));
+            "method=%s is refused: Iceberg access is read-only".formatted(exchange.getMethod()));
       }
       Caller.getCurrent().checkToken();
       acquirePermit();
@@ -71,21 +70,19 @@ public final class IcebergHandler implements HttpHandler {
       }
     } catch (RuntimeException e) {
       if (!(e instanceof FoldlakeException)) {
-        LOG.warn("Cannot serve path={}", exchange.getRequestURI().getRawPath(), e);
+        LOG.warn("Cannot serve path={}", exchange.getUri().getRawPath(), e);
       }
-      if (exchange.getResponseCode() > 0) {
-        // The server closes the connection, and the client sees a short body.
-        throw e;
+      // After the headers, the server closes the connection, and the client sees a short body.
+      if (!exchange.hasSentHeaders()) {
+        sendError(exchange, e);
       }
-      sendError(exchange, e);
     }
-    exchange.close();
   }
 
   /** Answers in the error format of the catalog or of S3, according to the request's path. */
   public static void sendError(HttpExchange exchange, RuntimeException failure) throws IOException {
     HttpError error = HttpError.fromException(failure);
-    if (exchange.getRequestURI().getPath().startsWith(CATALOG_PATH)) {
+    if (exchange.getUri().getPath().startsWith(CATALOG_PATH)) {
       error.sendAsJson(exchange);
     } else {
       error.sendAsXml(exchange);

@@ -1,15 +1,13 @@
 package io.foldlake.iceberg;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
+import io.foldlake.http.HttpExchange;
 import io.foldlake.iceberg.ObjectResolver.ResolvedObject;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
+import java.util.Date;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class ObjectService {
   private static final Pattern RANGE =
       Pattern.compile("bytes=(?:([0-9]{1,19})-([0-9]{1,19})?|-([0-9]{1,19}))");
-  private static final DateTimeFormatter HTTP_DATE =
-      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
-          .withZone(ZoneOffset.UTC);
 
   /** Reads grow from the first size, because clients ask for the rest of a file and close early. */
   private static final int FIRST_READ_BYTES = 128 << 10;
@@ -37,8 +32,7 @@ final class ObjectService {
   }
 
   void serveRequest(HttpExchange exchange) throws IOException {
-    String key =
-        exchange.getRequestURI().getRawPath().substring(IcebergHandler.BUCKET_PATH.length());
+    String key = exchange.getUri().getRawPath().substring(IcebergHandler.BUCKET_PATH.length());
     ResolvedObject object = resolver.resolveObject(key).orElse(null);
     if (object == null) {
       new HttpError(404, "", "NoSuchKey", "key=%s is not an object of a table".formatted(key))
@@ -46,9 +40,8 @@ final class ObjectService {
       return;
     }
     long sizeBytes = object.sizeBytes();
-    Headers headers = exchange.getResponseHeaders();
-    RequestedRange partialRange =
-        parseRange(exchange.getRequestHeaders().getFirst("Range"), sizeBytes);
+    HttpHeaders headers = exchange.getResponseHeaders();
+    RequestedRange partialRange = parseRange(exchange.getRequestHeaders().get("Range"), sizeBytes);
     RequestedRange range = partialRange == null ? new RequestedRange(0, sizeBytes) : partialRange;
     if (range.start() >= range.end()) {
       headers.set("Content-Range", "bytes */" + sizeBytes);
@@ -58,28 +51,25 @@ final class ObjectService {
     }
     // Reading before the status is sent lets most failures reach the client as errors.
     ByteBuffer firstBytes =
-        Responses.isHeadRequest(exchange)
+        exchange.isHeadRequest()
             ? null
             : readBytes(object, range.start(), range.end(), FIRST_READ_BYTES);
     headers.set("Accept-Ranges", "bytes");
     // The dash marks it as no MD5 of the content, which some clients would verify.
     headers.set("ETag", '"' + key.replace('/', '-') + '"');
-    headers.set("Last-Modified", HTTP_DATE.format(Instant.ofEpochMilli(object.timestampMillis())));
+    headers.set("Last-Modified", Date.from(Instant.ofEpochMilli(object.timestampMillis())));
     if (partialRange != null) {
       headers.set(
           "Content-Range", "bytes %d-%d/%d".formatted(range.start(), range.end() - 1, sizeBytes));
     }
-    Responses.sendHeaders(
-        exchange,
-        partialRange == null ? 200 : 206,
-        "application/octet-stream",
-        range.end() - range.start());
+    headers.set("Content-Type", "application/octet-stream");
+    exchange.sendHeaders(partialRange == null ? 200 : 206, range.end() - range.start());
     if (firstBytes != null) {
-      Responses.writeBody(exchange, firstBytes);
+      exchange.sendBody(firstBytes);
       for (long offset = range.start() + FIRST_READ_BYTES;
           offset < range.end();
           offset += MAX_READ_BYTES) {
-        Responses.writeBody(exchange, readBytes(object, offset, range.end(), MAX_READ_BYTES));
+        exchange.sendBody(readBytes(object, offset, range.end(), MAX_READ_BYTES));
       }
     }
   }

@@ -3,8 +3,8 @@ package io.foldlake.iceberg;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.http.HttpExchange;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
@@ -54,12 +54,11 @@ final class RestCatalog {
   }
 
   void serveRequest(HttpExchange exchange) throws IOException {
-    String path =
-        exchange.getRequestURI().getRawPath().substring(IcebergHandler.CATALOG_PATH.length());
+    String path = exchange.getUri().getRawPath().substring(IcebergHandler.CATALOG_PATH.length());
     Matcher matcher = NAMESPACE_PATH.matcher(path);
     if (path.equals("v1/config")) {
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      Responses.sendJson(exchange, 200, describeConfig());
+      sendJson(exchange, describeConfig());
     } else if (path.equals("v1/namespaces")) {
       listNamespaces(exchange);
     } else if (!matcher.matches()) {
@@ -78,13 +77,12 @@ final class RestCatalog {
           matcher.group(3) == null
               ? null
               : openTable(URLDecoder.decode(matcher.group(3), StandardCharsets.UTF_8));
-      if (Responses.isHeadRequest(exchange)) {
-        exchange.sendResponseHeaders(204, -1);
+      if (exchange.isHeadRequest()) {
+        exchange.sendHeaders(204, 0);
       } else if (table != null) {
-        Responses.sendJson(exchange, 200, loadTable(table, exchange.getRequestHeaders()::getFirst));
+        sendJson(exchange, loadTable(table, exchange.getRequestHeaders()::get));
       } else {
-        Responses.sendJson(
-            exchange, 200, matcher.group(2) == null ? describeNamespace() : listTables());
+        sendJson(exchange, matcher.group(2) == null ? describeNamespace() : listTables());
       }
     }
   }
@@ -115,7 +113,7 @@ final class RestCatalog {
 
   private static void listNamespaces(HttpExchange exchange) throws IOException {
     Matcher parent =
-        PARENT_PARAMETER.matcher(Objects.toString(exchange.getRequestURI().getRawQuery(), ""));
+        PARENT_PARAMETER.matcher(Objects.toString(exchange.getUri().getRawQuery(), ""));
     ObjectNode response = createObject();
     ArrayNode namespaces = response.putArray("namespaces");
     if (!parent.find()) {
@@ -124,7 +122,7 @@ final class RestCatalog {
       refuseNamespace(exchange, parent.group(1));
       return;
     }
-    Responses.sendJson(exchange, 200, response);
+    sendJson(exchange, response);
   }
 
   private static void refuseNamespace(HttpExchange exchange, String namespace) throws IOException {
@@ -170,6 +168,10 @@ final class RestCatalog {
       response.set("metadata", MetadataJson.describeTable(exported));
       return response;
     }
+  }
+
+  private static void sendJson(HttpExchange exchange, ObjectNode body) throws IOException {
+    exchange.sendText(200, "application/json", body.toString());
   }
 
   private static ObjectNode createObject() {

@@ -2,10 +2,10 @@ package io.foldlake.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.http.HttpExchange;
+import io.foldlake.http.HttpHandler;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
@@ -40,25 +40,17 @@ abstract class ReadOnlyHandler implements HttpHandler {
   abstract Response createResponse(URI uri) throws IOException;
 
   @Override
-  public final void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      boolean isHead = exchange.getRequestMethod().equals("HEAD");
-      Response response =
-          isHead || exchange.getRequestMethod().equals("GET")
-              ? tryCreateResponse(exchange.getRequestURI())
-              : new Response(405, Map.of("Allow", "GET, HEAD"), new byte[0]);
-      Headers headers = exchange.getResponseHeaders();
-      response.headers().forEach(headers::set);
-      headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Cache-Control", "no-store");
-      if (isHead || response.body().length == 0) {
-        exchange.sendResponseHeaders(response.status(), -1);
-      } else {
-        exchange.sendResponseHeaders(response.status(), response.body().length);
-        exchange.getResponseBody().write(response.body());
-      }
-    }
+  public final void serveRequest(HttpExchange exchange) throws IOException {
+    Response response =
+        exchange.isHeadRequest() || exchange.getMethod().equals("GET")
+            ? tryCreateResponse(exchange.getUri())
+            : new Response(405, Map.of("Allow", "GET, HEAD"), new byte[0]);
+    HttpHeaders headers = exchange.getResponseHeaders();
+    response.headers().forEach(headers::set);
+    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Cache-Control", "no-store");
+    exchange.sendResponse(response.status(), response.body());
   }
 
   private Response tryCreateResponse(URI uri) throws IOException {

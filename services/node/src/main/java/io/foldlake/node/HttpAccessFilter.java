@@ -1,83 +1,61 @@
 package io.foldlake.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.Filter;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.http.HttpExchange;
+import io.foldlake.http.HttpHandler;
 import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.S3Request;
 import io.foldlake.security.TokenService;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates each HTTP request, and runs its handler with the {@link Caller} bound. */
-final class HttpAccessFilter extends Filter {
+final class HttpAccessFilter {
   /** For load balancers and supervisors. Their handlers have no caller, and reveal no details. */
   private static final Set<String> PUBLIC_PATHS = Set.of("/health", "/ready");
 
   private final String host;
-  private final HttpRequestExecutor executor;
   private final @Nullable TokenService tokens;
 
-  HttpAccessFilter(String host, HttpRequestExecutor executor, @Nullable TokenService tokens) {
-    this.executor = executor;
+  HttpAccessFilter(String host, @Nullable TokenService tokens) {
     this.host = host;
     this.tokens = tokens;
   }
 
-  @Override
-  public String description() {
-    return "authentication";
-  }
-
-  @Override
-  public void doFilter(HttpExchange exchange, Chain chain) throws IOException {
-    if (PUBLIC_PATHS.contains(exchange.getRequestURI().getRawPath())) {
-      closeAfterResponse(exchange);
-      chain.doFilter(exchange);
+  void filterRequest(HttpExchange exchange, HttpHandler handler) throws IOException {
+    if (PUBLIC_PATHS.contains(exchange.getUri().getRawPath())) {
+      handler.serveRequest(exchange);
       return;
     }
     Caller caller;
     try {
       checkBrowserOrigin(exchange.getRequestHeaders());
       caller = authenticateRequest(exchange);
-      if (!executor.tryAdmitRequest()) {
-        throw new FoldlakeException(
-            ErrorCode.BACKPRESSURE,
-            "the node is at max_request_count=" + HttpRequestExecutor.MAX_AUTHENTICATED_COUNT);
-      }
+      exchange.admitRequest();
       caller.checkKnownToken();
     } catch (FoldlakeException e) {
-      closeAfterResponse(exchange);
+      exchange.closeAfterResponse();
       sendRefusal(exchange, e);
       return;
     }
-    var watched = new WatchedHttpExchange(exchange, executor);
     caller
         .bindAsCurrent()
         .call(() -> {
-          chain.doFilter(watched);
+          handler.serveRequest(exchange);
           return true;
         });
   }
 
-  /** Keeps the server's idle connections for clients that have authenticated. */
-  private static void closeAfterResponse(HttpExchange exchange) {
-    exchange.getResponseHeaders().set("Connection", "close");
-  }
-
   /** A browser attaches stored Basic credentials to the requests of other sites' pages too. */
-  private static void checkBrowserOrigin(Headers headers) {
+  private static void checkBrowserOrigin(HttpHeaders headers) {
     if (Set.of("cross-site", "same-site").contains(getHeader(headers, "Sec-Fetch-Site"))
         && !getHeader(headers, "Sec-Fetch-Dest").equals("document")) {
       throw new FoldlakeException(
@@ -86,7 +64,7 @@ final class HttpAccessFilter extends Filter {
   }
 
   private Caller authenticateRequest(HttpExchange exchange) {
-    Headers headers = exchange.getRequestHeaders();
+    HttpHeaders headers = exchange.getRequestHeaders();
     if (tokens == null) {
       checkLoopbackHost(getHeader(headers, "Host").replaceFirst(":\\d+$", ""));
       return Caller.UNRESTRICTED;
@@ -94,7 +72,7 @@ final class HttpAccessFilter extends Filter {
     String authorization = getHeader(headers, "Authorization");
     return authorization.startsWith(S3Request.ALGORITHM)
         ? tokens.authenticateS3Request(
-            new S3Request(exchange.getRequestMethod(), exchange.getRequestURI(), headers::get))
+            new S3Request(exchange.getMethod(), exchange.getUri(), headers::getAll))
         : tokens.authenticateHeader(authorization);
   }
 
@@ -111,15 +89,14 @@ final class HttpAccessFilter extends Filter {
     }
   }
 
-  private static String getHeader(Headers headers, String name) {
-    return Objects.requireNonNullElse(headers.getFirst(name), "");
+  private static String getHeader(HttpHeaders headers, String name) {
+    return headers.get(name, "");
   }
 
   private static void sendRefusal(HttpExchange exchange, FoldlakeException error)
       throws IOException {
-    if (exchange.getRequestURI().getRawPath().startsWith(IcebergHandler.BUCKET_PATH)) {
+    if (exchange.getUri().getRawPath().startsWith(IcebergHandler.BUCKET_PATH)) {
       IcebergHandler.sendError(exchange, error);
-      exchange.close();
       return;
     }
     int status =
@@ -137,13 +114,6 @@ final class HttpAccessFilter extends Filter {
         .put("message", error.getMessage())
         .put("type", error.getCode().name())
         .put("code", status);
-    byte[] bytes = body.toString().getBytes(UTF_8);
-    boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
-    exchange.getResponseHeaders().set("Content-Type", "application/json");
-    exchange.sendResponseHeaders(status, hasBody ? bytes.length : -1);
-    if (hasBody) {
-      exchange.getResponseBody().write(bytes);
-    }
-    exchange.close();
+    exchange.sendText(status, "application/json", body.toString());
   }
 }

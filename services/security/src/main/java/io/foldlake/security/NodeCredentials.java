@@ -3,9 +3,7 @@ package io.foldlake.security;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.TransportTls;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,8 +16,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 
 /** The checked content of a node's credentials directory. */
 public final class NodeCredentials {
@@ -117,11 +113,6 @@ public final class NodeCredentials {
   public SslContextBuilder createServerBuilder() {
     return SslContextBuilder.forServer(
         directory.resolve(CERTIFICATE_FILE).toFile(), directory.resolve(PRIVATE_KEY_FILE).toFile());
-  }
-
-  /** Returns {@link #createServerBuilder} as a context of the JDK, for its HTTP server. */
-  public SSLContext createJdkContext() throws SSLException {
-    return ((JdkSslContext) createServerBuilder().sslProvider(SslProvider.JDK).build()).context();
   }
 
   public TransportTls getTransportTls() {

@@ -30,6 +30,7 @@ class ArchitectureTest {
           entry("format", Set.of("runtime")),
           entry("changelog", Set.of("runtime", "format")),
           entry("rpc", Set.of("runtime")),
+          entry("http", Set.of("runtime", "rpc")),
           entry("cluster", Set.of("runtime", "rpc")),
           entry("storage", Set.of("runtime", "store", "rpc", "cluster")),
           entry("coordinator", Set.of("runtime", "rpc", "cluster")),
@@ -75,6 +76,7 @@ class ArchitectureTest {
           entry(
               "monitoring",
               Set.of(
+                  "http",
                   "runtime",
                   "rpc",
                   "cluster",
@@ -84,10 +86,12 @@ class ArchitectureTest {
                   "table",
                   "server")),
           entry(
-              "iceberg", Set.of("security", "runtime", "format", "coordinator", "table", "server")),
+              "iceberg",
+              Set.of("http", "security", "runtime", "format", "coordinator", "table", "server")),
           entry(
               "node",
               Set.of(
+                  "http",
                   "security",
                   "monitoring",
                   "s3",
