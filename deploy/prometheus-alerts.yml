@@ -30,3 +30,10 @@ groups:
           severity: warning
         annotations:
           summary: The p99 of commits is {{ $value | humanizeDuration }}
+      - alert: FoldlakeSlowDelivery
+        expr: histogram_quantile(0.99, sum by (le) (rate(foldlake_delivery_duration_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: The p99 of deliveries is {{ $value | humanizeDuration }}

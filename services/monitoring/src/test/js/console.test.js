@@ -1,14 +1,18 @@
 // Drives the console of a secured cluster in Chromium. The tests run in order; the last stops nodes.
-// FOLDLAKE_SCREENSHOT_DIRECTORY receives a screenshot of each test.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import {
+  launchBrowser,
+  runPageCheck,
+  serveFixedReply,
+  TIMEOUT_MILLIS,
+  waitForText,
+} from "./pages.js";
 import { createTestCluster } from "./test-cluster.js";
 
-const TIMEOUT_MILLIS = 90_000;
 const HOSTILE_TABLE = `<img src=x onerror="alert(1)">'&#%2e+ ?name=\u202e${"W".repeat(60)}`;
 const HOSTILE_CONSUMER = "</td><script>alert(2)</script>\\";
 const HOSTILE_COLUMN = "<svg onload=alert(3)>";
@@ -20,10 +24,7 @@ let monitorToken;
 let rowFile;
 
 before(async () => {
-  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], {
-    encoding: "utf8",
-  }).trim();
-  browser = await chromium.launch({ executablePath });
+  browser = await launchBrowser();
   cluster = await createTestCluster();
   await cluster.startNodes();
   const { runCommand } = cluster;
@@ -52,45 +53,8 @@ after(async () => {
   await cluster?.deleteCluster();
 });
 
-/** Runs `check` on a new page, and fails on a script error, a dialog or a request to another origin. */
-async function checkPage(name, { token = monitorToken, nodeIndex = 1 }, check) {
-  const context = await browser.newContext({
-    baseURL: cluster.getUrl(nodeIndex),
-    httpCredentials: { username: "", password: token },
-    ignoreHTTPSErrors: true,
-    viewport: { width: 1440, height: 900 },
-  });
-  context.setDefaultTimeout(TIMEOUT_MILLIS);
-  const page = await context.newPage();
-  const violations = [];
-  page.on("pageerror", (error) => violations.push(error.message));
-  page.on("dialog", (dialog) => violations.push(`dialog ${dialog.message()}`));
-  page.on(
-    "console",
-    (message) =>
-      /Content Security Policy|Trusted/.test(message.text()) && violations.push(message.text()),
-  );
-  page.on(
-    "request",
-    (request) =>
-      request.url().startsWith(cluster.getUrl(nodeIndex)) || violations.push(request.url()),
-  );
-  try {
-    await check(page);
-    assert.deepEqual(violations, []);
-  } finally {
-    if (process.env.FOLDLAKE_SCREENSHOT_DIRECTORY) {
-      await page.screenshot({
-        path: join(process.env.FOLDLAKE_SCREENSHOT_DIRECTORY, `${name}.png`),
-        fullPage: true,
-      });
-    }
-    await context.close();
-  }
-}
-
-function waitForText(page, selector, hasText) {
-  return page.locator(selector, { hasText }).first().waitFor();
+function checkPage(name, options, check) {
+  return runPageCheck(name, { browser, cluster, token: monitorToken, ...options }, check);
 }
 
 async function assertNoHorizontalOverflow(page) {
@@ -247,7 +211,8 @@ test("stays short with 1,000 nodes and 100 tables", () =>
   checkPage("large", {}, async (page) => {
     // Multiplies the nodes and tables of a real reply.
     const reply = await serveFixedReply(page);
-    const { nodes, tables } = reply.cluster;
+    const { nodes, tables, activity } = reply.cluster;
+    activity.commit_waits = [];
     for (const node of nodes) {
       node.is_alive = true;
     }
@@ -257,13 +222,13 @@ test("stays short with 1,000 nodes and 100 tables", () =>
     for (let index = tables.length; index < 100; index++) {
       tables.push({ ...tables[0], name: `table_${index}` });
     }
-    await page.goto("/");
+    await page.goto(`/console/#${new URLSearchParams({ table: HOSTILE_TABLE })}`);
     await waitForText(page, "#detail", "1,024 buckets");
 
     await waitForText(page, "#summary", "999 of 1,000 up");
     assert.equal(await page.locator(".node-map > *").count(), 1000);
     assert.match(await page.locator("#nodes tbody tr").first().textContent(), /^n777 down/);
-    assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2000);
+    assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2500);
     await page.getByLabel("Filter tables").fill("TABLE_99");
     assert.deepEqual(await page.locator("#tables a").allTextContents(), ["table_99"]);
     await page.getByLabel("Filter tables").fill("");
@@ -271,13 +236,6 @@ test("stays short with 1,000 nodes and 100 tables", () =>
     assert.equal(await page.locator("#consumers tbody tr").count(), 100);
     await assertNoHorizontalOverflow(page);
   }));
-
-/** Serves `reply`, which the caller may change, in place of the gateway's. */
-async function serveFixedReply(page) {
-  const reply = await (await page.request.get("/console/api/cluster")).json();
-  await page.route("**/api/cluster", (route) => route.fulfill({ json: reply }));
-  return reply;
-}
 
 function createNodeDownProblem(nodeId) {
   return {
@@ -381,6 +339,9 @@ test("keeps the focus and a click on a link across an update", () =>
   checkPage("focus", {}, async (page) => {
     const reply = await serveFixedReply(page);
     const table = reply.cluster.tables.find(({ name }) => name === "expiring");
+    for (const { content } of reply.cluster.tables) {
+      content.max_sorted_run_count = 1;
+    }
     table.content.row_count = 0;
     await page.goto("/");
     const link = page.locator("#tables a", { hasText: "expiring" });
@@ -418,7 +379,7 @@ test("reports an unknown table in the address instead of showing another", () =>
     assert.equal(await page.locator("#tables .selected").count(), 0);
     assert.equal(await page.locator(".detail-grid").isVisible(), false);
     await page.locator("#tables a", { hasText: "expiring" }).click();
-    await waitForText(page, "#detail", "committer n");
+    await waitForText(page, "#detail", /committer n\d|idle/);
   }));
 
 test("shows long names whole in a narrow window", () =>

@@ -1,5 +1,5 @@
-// A secured cluster of real node processes, controlled through bin/foldlake.
-import { execFile } from "node:child_process";
+// A cluster of real node processes, controlled through bin/foldlake.
+import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
@@ -37,39 +37,56 @@ async function findBasePort(nodeCount) {
   return results.every(Boolean) ? basePort : findBasePort(nodeCount);
 }
 
-export async function createTestCluster({ nodeCount = 3, replicaCount = 3 } = {}) {
+export async function createTestCluster({ nodeCount = 3, replicaCount = 3, isSecure = true } = {}) {
   const directory = await mkdtemp(join(tmpdir(), "foldlake-console-"));
   const dataDirectory = join(directory, "cluster");
   const basePort = await findBasePort(nodeCount);
   const env = { ...process.env };
   const runCommand = (...commandArguments) =>
     promisify(execFile)(LAUNCHER, commandArguments, { env });
+  /** Returns a function that kills the command and waits for its end. */
+  const startCommand = (...commandArguments) => {
+    const child = spawn(LAUNCHER, commandArguments, {
+      env,
+      stdio: "ignore",
+    });
+    const exit = once(child, "exit");
+    return () => {
+      child.kill("SIGKILL");
+      return exit;
+    };
+  };
   return {
     directory,
+    startCommand,
     runCommand,
     getUrl: (nodeIndex) =>
-      `https://127.0.0.1:${basePort + PORTS_PER_NODE * nodeIndex + HTTP_PORT_OFFSET}`,
+      `${isSecure ? "https" : "http"}://127.0.0.1:${basePort + PORTS_PER_NODE * nodeIndex + HTTP_PORT_OFFSET}`,
 
     async startNodes() {
       await runCommand(
         "cluster",
         "start",
-        "--secure",
+        ...(isSecure ? ["--secure"] : []),
         "--memory=1g",
         `--nodes=${nodeCount}`,
         `--replicas=${replicaCount}`,
         `--data-dir=${dataDirectory}`,
         `--base-port=${basePort}`,
       );
-      env.FOLDLAKE_ENDPOINT = `grpc+tls://127.0.0.1:${basePort}`;
-      env.FOLDLAKE_CA_FILE = join(dataDirectory, "credentials", "ca.crt");
-      env.FOLDLAKE_TOKEN_FILE = join(dataDirectory, "credentials", "admin.token");
+      if (isSecure) {
+        env.FOLDLAKE_ENDPOINT = `grpc+tls://127.0.0.1:${basePort}`;
+        env.FOLDLAKE_CA_FILE = join(dataDirectory, "credentials", "ca.crt");
+        env.FOLDLAKE_TOKEN_FILE = join(dataDirectory, "credentials", "admin.token");
+      } else {
+        env.FOLDLAKE_ENDPOINT = `grpc://127.0.0.1:${basePort}`;
+      }
     },
 
-    /** Returns a token that may monitor the tables of `pattern`. */
-    async createToken(name, pattern) {
+    /** Returns a token with `right` on the tables of `pattern`. */
+    async createToken(name, pattern, right = "monitor") {
       const file = join(directory, `${name}.token`);
-      await runCommand("token", "create", name, `--monitor=${pattern}`, `--output=${file}`);
+      await runCommand("token", "create", name, `--${right}=${pattern}`, `--output=${file}`);
       return (await readFile(file, "utf8")).trim();
     },
 
@@ -81,9 +98,25 @@ export async function createTestCluster({ nodeCount = 3, replicaCount = 3 } = {}
       return JSON.parse(stdout);
     },
 
-    async killNode(nodeIndex) {
+    async killNode(nodeIndex, signal = "SIGKILL") {
       const { nodes } = JSON.parse(await readFile(join(dataDirectory, "cluster.json"), "utf8"));
-      process.kill(nodes[nodeIndex].pid, "SIGKILL");
+      process.kill(nodes[nodeIndex].pid, signal);
+    },
+
+    /** Stops all nodes of a cluster without credentials, and starts only the first. Returns a function that stops it. */
+    async restartFirstNode() {
+      await runCommand("cluster", "stop", `--data-dir=${dataDirectory}`);
+      const coordinators = [0, 1, 2].map(
+        (index) => `127.0.0.1:${basePort + PORTS_PER_NODE * index}`,
+      );
+      return startCommand(
+        "node",
+        "--id=n0",
+        "--memory=1g",
+        `--port=${basePort}`,
+        `--coordinators=${coordinators}`,
+        `--data-dir=${join(dataDirectory, "n0")}`,
+      );
     },
 
     async deleteCluster() {

@@ -46,6 +46,7 @@ public record ClusterDiagnosis(
    * @param heldChangelogBytes of the changelog that would have expired without consumers, in
    *     addition to {@code changelogBytes}
    * @param heldBy the one of those consumers that lags most
+   * @param pinnedSnapshotId the snapshot from which Iceberg readers or clients' pins prevent expiry
    */
   public record TableDisk(
       String table,
@@ -53,7 +54,9 @@ public record ClusterDiagnosis(
       long snapshotBytes,
       long changelogBytes,
       long heldChangelogBytes,
-      @Nullable String heldBy) {
+      @Nullable String heldBy,
+      @Nullable Long pinnedSnapshotId,
+      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis) {
     public long sumBytes() {
       return liveBytes + snapshotBytes + changelogBytes + heldChangelogBytes;
     }

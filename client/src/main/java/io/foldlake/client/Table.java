@@ -478,6 +478,11 @@ public final class Table {
     runAction("run_maintenance", "task", "expire");
   }
 
+  /** Lets the snapshots that Iceberg readers have loaded expire. Their running queries can fail. */
+  public void releaseIcebergPins() {
+    runAction("release_iceberg_pins");
+  }
+
   /**
    * Has a server check the files of a snapshot. Null selects the latest snapshot, or every bucket.
    */

@@ -16,6 +16,7 @@ import io.foldlake.gateway.memory.MemoryHandlerInstaller;
 import io.foldlake.gateway.sql.FlightSqlService;
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.LatencyHistogram;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.SqlEngine;
@@ -237,6 +238,10 @@ public final class FlightGateway implements AutoCloseable {
     values.putAll(sqlEngine.getCounters());
     values.put("gateway_open_connections", (long) connections.getConnectionCount());
     return values;
+  }
+
+  public Map<String, LatencyHistogram.Counts> getLatencies() {
+    return Map.of("delivery", context.counters().deliveryLatency.getCounts());
   }
 
   /** Cancels all calls and releases the port. */

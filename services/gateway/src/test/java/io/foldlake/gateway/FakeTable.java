@@ -138,6 +138,8 @@ final class FakeTable {
                 Map.entry(
                     "getChangelogFiles", arguments -> List.of(describeFile((Long) arguments[0]))),
                 Map.entry("readSkippedRows", arguments -> skippedRows.get((Long) arguments[0])),
+                Map.entry("getTimestampMillis", _ -> 1000L),
+                Map.entry("getClusterTimeMillis", _ -> 1040L),
                 Map.entry("isChangelogLocal", _ -> isLocal),
                 Map.entry(
                     "readChangelog",

@@ -346,6 +346,21 @@ class FlightGatewayTest {
         .hasMessageStartingWith("SNAPSHOT_NOT_FOUND: ");
   }
 
+  @Test
+  void measuresTheDeliveryOnlyOfSnapshotsThatAStreamWaitedFor() throws Exception {
+    table.publishSnapshot(FakeTable.generateRows(10, 8));
+    String ticket = "{'op':'changes','table':'t','after_snapshot_id':%s}";
+    assertThat(countRows(ticket.formatted("0,'end_snapshot_id':1"))).isEqualTo(10);
+    try (FlightStream reader = openStream(ticket.formatted(1))) {
+      waitUntil(() -> !table.waiters.isEmpty());
+      table.publishSnapshot(FakeTable.generateRows(10, 8));
+      assertThat(reader.next()).isTrue();
+      waitUntil(() -> gateway.getLatencies().get("delivery").sumNanos() > 0);
+      reader.cancel("finished", null);
+    }
+    assertThat(gateway.getLatencies().get("delivery").sumNanos()).isEqualTo(40_000_000);
+  }
+
   private FlightClient.ClientStreamListener startPut(String command) {
     return client.startPut(FlightDescriptor.command(encodeJson(command)), root, replies);
   }

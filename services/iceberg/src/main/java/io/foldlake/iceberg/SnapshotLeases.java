@@ -2,6 +2,7 @@ package io.foldlake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.foldlake.server.api.IcebergPins;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -43,7 +44,7 @@ final class SnapshotLeases {
         || nowNanos - lease.startNanos() > SHARING_INTERVAL.toNanos()) {
       pinSetter.setPin(
           location.tableId(),
-          "iceberg-" + location.snapshotId(),
+          IcebergPins.formatPinId(location.snapshotId()),
           location.snapshotId(),
           READABLE_DURATION.plus(SHARING_INTERVAL));
       leasesByTableId.put(location.tableId(), new Lease(location.snapshotId(), nowNanos));

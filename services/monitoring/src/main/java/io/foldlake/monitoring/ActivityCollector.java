@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class ActivityCollector implements AutoCloseable {
   private final Transport transport;
   private final Membership membership;
   private final ActivityHistory history = new ActivityHistory();
+  private volatile Activity fetchedActivity = Activity.EMPTY;
   private volatile boolean isClosed;
 
   /** Answers requests for {@code localSample}, and starts the rounds if this node is a gateway. */
@@ -60,13 +62,14 @@ public final class ActivityCollector implements AutoCloseable {
     }
   }
 
-  /** Completes with the collector's activity, which is empty if the collector does not answer. */
+  /** Completes with the collector's activity. If it does not answer, the earlier points remain. */
   CompletableFuture<Activity> fetchActivity() {
     return findCollector(membership.getView())
         .map(node ->
             transport
                 .call(node.address(), GET_ACTIVITY, new Empty(), CALL_TIMEOUT)
-                .exceptionally(_ -> Activity.EMPTY))
+                .thenApply(activity -> fetchedActivity = activity)
+                .exceptionally(_ -> fetchedActivity.retainPoints()))
         .orElseGet(() -> CompletableFuture.completedFuture(Activity.EMPTY));
   }
 
@@ -114,15 +117,17 @@ public final class ActivityCollector implements AutoCloseable {
   private void runRound() {
     ClusterView view = membership.getView();
     String localNodeId = membership.getLocalNode().nodeId();
+    Set<String> recentIds = history.retainRecentNodes(scheduler.getNanoTime());
     if (findCollector(view).filter(node -> node.nodeId().equals(localNodeId)).isEmpty()) {
-      history.clearHistory();
       return;
     }
     Map<String, ActivityHistory.TimedSample> samples = new ConcurrentHashMap<>();
     view.nodes().values().stream()
-        .filter(node -> view.isAlive(node.nodeId()))
+        // A node that is suspected for its pauses is the one whose sample matters most.
+        .filter(node -> view.isAlive(node.nodeId()) || recentIds.contains(node.nodeId()))
         .gather(Gatherers.windowFixed(BATCH_NODE_COUNT))
         .forEach(batch -> collectSamples(batch, samples));
+    history.setReplicaCount(view.placement().replicaCount());
     history.addRound(membership.getClusterTimeMillis(), getIntervalMillis(), Map.copyOf(samples));
   }
 

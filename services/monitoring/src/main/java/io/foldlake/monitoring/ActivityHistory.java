@@ -1,8 +1,10 @@
 package io.foldlake.monitoring;
 
 import io.foldlake.server.LatencyHistogram;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ActivityHistory {
   static final int MAX_POINT_COUNT = 300;
 
+  /** A node that misses rounds for less than this time loses none of its counts. */
+  private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMinutes(1).toNanos();
+
   private static final String COMMITTED_ROWS = "committed_rows";
   private static final String COMMITS = "acknowledged_commits";
   private static final String SENT_CHANGES = "gateway_sent_changes";
@@ -25,19 +30,25 @@ final class ActivityHistory {
   private static final String SCANNED_ROWS = "gateway_scanned_rows";
   private static final String BACKPRESSURE_CALLS = "gateway_backpressure_calls";
   private static final Set<String> USED_COUNTERS =
-      Stream.concat(
-              NodeUsage.listUsedCounters().stream(),
-              Stream.of(
+      Stream.of(
+              NodeUsage.listUsedCounters(),
+              WaitHistory.STAGE_COUNTERS.values(),
+              List.of(
                   COMMITTED_ROWS,
                   COMMITS,
                   SENT_CHANGES,
                   LOOKED_UP_KEYS,
                   SCANNED_ROWS,
                   BACKPRESSURE_CALLS))
+          .flatMap(Collection::stream)
           .collect(Collectors.toSet());
 
   /** A sample and the collector's monotonic time at its arrival. */
-  record TimedSample(long arrivalNanos, NodeSample sample) {}
+  record TimedSample(long arrivalNanos, NodeSample sample) {
+    long getArrivalMillis() {
+      return Math.floorDiv(arrivalNanos, 1_000_000);
+    }
+  }
 
   /** The change of one node between two rounds. */
   private record Delta(String nodeId, NodeSample before, NodeSample after, double seconds) {
@@ -62,6 +73,8 @@ final class ActivityHistory {
 
   private final Deque<Activity.Point> points = new ArrayDeque<>();
   private final Map<String, TimedSample> previousSamples = new HashMap<>();
+  private final Map<String, WaitHistory> waitsByNodeId = new HashMap<>();
+  private int replicaCount;
   private Activity activity = Activity.EMPTY;
 
   /** Returns {@code sample} without the counters that are 0 or that no rate needs. */
@@ -71,20 +84,36 @@ final class ActivityHistory {
         .entrySet()
         .removeIf(entry -> entry.getValue() == 0 || !USED_COUNTERS.contains(entry.getKey()));
     return new NodeSample(
-        sample.pid(), sample.cpuMillis(), sample.residentBytes(), counters, sample.latencies());
+        sample.pid(),
+        sample.cpuMillis(),
+        sample.residentBytes(),
+        counters,
+        sample.latencies(),
+        sample.waits());
   }
 
   synchronized Activity getActivity() {
     return activity;
   }
 
-  synchronized void clearHistory() {
-    points.clear();
-    previousSamples.clear();
-    activity = Activity.EMPTY;
+  synchronized void setReplicaCount(int count) {
+    replicaCount = count;
   }
 
-  /** Adds a point from the nodes whose same process also answered in the previous round. */
+  /** Forgets the nodes that have not answered for long, and returns the ids of the others. */
+  synchronized Set<String> retainRecentNodes(long nowNanos) {
+    previousSamples
+        .values()
+        .removeIf(sample -> nowNanos - sample.arrivalNanos() > MAX_SAMPLE_AGE_NANOS);
+    waitsByNodeId.keySet().retainAll(previousSamples.keySet());
+    if (previousSamples.isEmpty()) {
+      points.clear();
+      activity = Activity.EMPTY;
+    }
+    return Set.copyOf(previousSamples.keySet());
+  }
+
+  /** Adds a point from the nodes whose same process also answered in an earlier round. */
   synchronized void addRound(
       long timeMillis, long intervalMillis, Map<String, TimedSample> samples) {
     List<Delta> deltas =
@@ -100,8 +129,8 @@ final class ActivityHistory {
               }
             })
             .toList();
-    previousSamples.clear();
     previousSamples.putAll(samples);
+    long gatewayPauseMillis = addWaits(samples, deltas);
     if (deltas.isEmpty()) {
       return;
     }
@@ -118,7 +147,9 @@ final class ActivityHistory {
             sumRates(deltas, SCANNED_ROWS),
             deltas.stream().mapToLong(delta -> delta.getIncrease(BACKPRESSURE_CALLS)).sum(),
             computeQuantiles(deltas, "commit"),
-            computeQuantiles(deltas, "lookup")));
+            computeQuantiles(deltas, "lookup"),
+            computeQuantiles(deltas, "delivery"),
+            gatewayPauseMillis));
     Map<String, NodeUsage> usage = new TreeMap<>();
     for (Delta delta : deltas) {
       double cpuSeconds = (delta.after().cpuMillis() - delta.before().cpuMillis()) / 1e3;
@@ -126,7 +157,38 @@ final class ActivityHistory {
           delta.nodeId(),
           NodeUsage.computeUsage(cpuSeconds / delta.seconds(), delta.after(), delta::getRate));
     }
-    activity = new Activity(intervalMillis, List.copyOf(points), NodeUsage.CLASSES, usage);
+    List<Activity.NodeWait> commitWaits =
+        WaitAttribution.attributeWaits(
+            waitsByNodeId.entrySet().stream()
+                .map(entry -> entry.getValue().createObservation(entry.getKey()))
+                .toList(),
+            samples.values().stream().mapToLong(TimedSample::getArrivalMillis).max().orElseThrow(),
+            replicaCount);
+    activity =
+        new Activity(intervalMillis, List.copyOf(points), NodeUsage.CLASSES, usage, commitWaits);
+  }
+
+  /** Returns {@link Activity.Point#gatewayPauseMillis}. A node without a delta starts again. */
+  private long addWaits(Map<String, TimedSample> samples, List<Delta> deltas) {
+    Map<String, Delta> deltasByNodeId =
+        deltas.stream().collect(Collectors.toMap(Delta::nodeId, delta -> delta));
+    long pauseMillis = 0;
+    for (Map.Entry<String, TimedSample> entry : samples.entrySet()) {
+      WaitSample sample = entry.getValue().sample().waits();
+      if (sample == null) {
+        continue;
+      }
+      long arrivalMillis = entry.getValue().getArrivalMillis();
+      WaitHistory history = waitsByNodeId.get(entry.getKey());
+      Delta delta = deltasByNodeId.get(entry.getKey());
+      if (history == null || delta == null) {
+        waitsByNodeId.put(entry.getKey(), new WaitHistory(sample, arrivalMillis));
+      } else {
+        history.addSample(sample, arrivalMillis, delta::getIncrease);
+        pauseMillis = Math.max(pauseMillis, history.computeGatewayPauseMillis());
+      }
+    }
+    return pauseMillis;
   }
 
   private static double sumRates(List<Delta> deltas, String counter) {

@@ -6,10 +6,12 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.rpc.NodeVersion;
@@ -126,16 +128,18 @@ public final class ClusterInspector {
       return readReportWithoutLeader(activity);
     }
     ClusterStatus status;
-    List<TableState> states;
+    Catalog catalog;
     try {
       status = tables.getCoordinator().getClusterStatus();
-      states = status.catalogProblem() == null ? tables.getCoordinator().listTables() : List.of();
+      catalog = status.catalogProblem() == null ? tables.getCoordinator().getCatalog(null) : null;
     } catch (FoldlakeException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
       }
       return readReportWithoutLeader(activity);
     }
+    List<TableState> states = catalog == null ? List.of() : catalog.tables();
+    Map<String, ClusterReport.Pin> pins = catalog == null ? Map.of() : findHoldingPins(catalog);
     survey.observeLossVersions(listLossVersions(status));
     String storeError = states.isEmpty() ? null : findStoreError();
     List<ClusterReport.Table> tableReports =
@@ -156,8 +160,26 @@ public final class ClusterInspector {
         status.countUnderReplicatedObjects(),
         status.catalogProblem() == null ? computeFileState(states) : FileState.UNCHECKED,
         describeNodes(status.view(), status.storage(), status.versions(), status.members()),
-        tableReports,
+        tableReports.stream().map(table -> table.withPin(pins.get(table.name()))).toList(),
         Futures.join(activity));
+  }
+
+  /** Returns the pins at which expiry has stopped, by table name. */
+  private Map<String, ClusterReport.Pin> findHoldingPins(Catalog catalog) {
+    Map<String, ClusterReport.Pin> pins = new TreeMap<>();
+    for (TableState state : catalog.tables()) {
+      PinSummary pin = catalog.pins().get(state.tableId());
+      if (pin != null
+          && pin.snapshotId() <= state.snapshotFloor()
+          && pin.snapshotId() < state.headSnapshotId()) {
+        long expiresInMillis =
+            pin.renewedAtMillis() + pin.leaseMillis() - membership.getClusterTimeMillis();
+        pins.put(
+            state.tableName(),
+            new ClusterReport.Pin(pin.snapshotId(), Math.max(0, expiresInMillis)));
+      }
+    }
+    return pins;
   }
 
   private ClusterReport readReportWithoutLeader(CompletableFuture<Activity> activity) {
@@ -235,7 +257,12 @@ public final class ClusterInspector {
   }
 
   private int getReplicaCount(ClusterView view) {
-    return storeProbe == null ? view.placement().replicaCount() : 0;
+    if (storeProbe != null) {
+      return 0;
+    }
+    return view.nodes().isEmpty()
+        ? ClusterReport.UNKNOWN_REPLICA_COUNT
+        : view.placement().replicaCount();
   }
 
   private static List<ClusterReport.Node> describeNodes(
@@ -363,6 +390,7 @@ public final class ClusterInspector {
         error,
         MissingObjects.NONE,
         null,
-        state.unconfirmedReason());
+        state.unconfirmedReason(),
+        null);
   }
 }

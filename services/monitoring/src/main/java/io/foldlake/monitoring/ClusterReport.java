@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalogProblem why the leader serves no table, or null
  * @param possibleLosses the evidence of lost changes that no operator has accepted
  * @param hasLostCluster whether the object store has tables of coordinators that were lost
- * @param replicaCount 0 if an external object store holds the objects
+ * @param replicaCount 0 if an external object store holds the objects, or {@link
+ *     #UNKNOWN_REPLICA_COUNT}
  */
 record ClusterReport(
     long timeMillis,
@@ -41,6 +42,9 @@ record ClusterReport(
     List<Node> nodes,
     List<Table> tables,
     Activity activity) {
+  /** For a gateway that has not reached a leader since it started. */
+  static final int UNKNOWN_REPLICA_COUNT = -1;
+
   /** Whether the running nodes hold every file of every table, visible or not. */
   enum FileState {
     COMPLETE,
@@ -73,7 +77,8 @@ record ClusterReport(
       @Nullable String error,
       MissingObjects missingObjects,
       TableAudit.@Nullable Usage usage,
-      @Nullable String unconfirmedReason) {
+      @Nullable String unconfirmedReason,
+      @Nullable Pin pin) {
     Table withAudit(TableAudit audit) {
       return new Table(
           name,
@@ -84,9 +89,29 @@ record ClusterReport(
           error,
           audit.missingObjects(),
           audit.usage(),
-          unconfirmedReason);
+          unconfirmedReason,
+          pin);
+    }
+
+    Table withPin(@Nullable Pin newPin) {
+      return new Table(
+          name,
+          snapshotId,
+          earliestSnapshotId,
+          committer,
+          content,
+          error,
+          missingObjects,
+          usage,
+          unconfirmedReason,
+          newPin);
     }
   }
+
+  /**
+   * The earliest snapshot that pins keep from expiring, and the time until the last of them ends.
+   */
+  record Pin(long snapshotId, long expiresInMillis) {}
 
   /**
    * @param delayedBucketCount the buckets with so many runs that their commits are paced

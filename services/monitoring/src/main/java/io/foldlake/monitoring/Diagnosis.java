@@ -42,6 +42,8 @@ final class Diagnosis {
       diagnosis.checkDisks();
       diagnosis.checkDrains();
       diagnosis.checkBackpressure();
+      LatencyDiagnosis.findProblem(report.activity(), report.timeMillis())
+          .ifPresent(diagnosis.problems::add);
       report.tables().forEach(diagnosis::checkTable);
     }
     return diagnosis.problems.stream().sorted(Comparator.comparing(Problem::code)).toList();
@@ -329,6 +331,23 @@ final class Diagnosis {
           "If it lasts, add workers or lower the write rate. If only a few buckets are affected, their keys are hot or their owner is slow.");
     }
     content.consumers().forEach(consumer -> checkConsumer(table.name(), consumer));
+    checkPins(table);
+  }
+
+  private void checkPins(ClusterReport.Table table) {
+    if (table.pin() != null
+        && table.usage() != null
+        && table.usage().snapshotBytes() > table.usage().liveBytes()) {
+      addProblem(
+          Code.SNAPSHOTS_PINNED,
+          "Iceberg readers or divided scans keep table \"%s\" from snapshot %d on, for up to %s more. Its earlier snapshots take more space than its latest."
+              .formatted(
+                  table.name(),
+                  table.pin().snapshotId(),
+                  Durations.formatDuration(table.pin().expiresInMillis())),
+          "The pins expire by themselves. To release those of Iceberg readers now, which can fail their running queries, run:",
+          formatCommand("table expire --release-iceberg-pins", table.name()));
+    }
   }
 
   private void checkConsumer(String tableName, ConsumerLag consumer) {

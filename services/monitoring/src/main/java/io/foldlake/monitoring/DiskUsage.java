@@ -28,7 +28,9 @@ record DiskUsage(List<NodeDisk> nodes, List<TableDisk> tables) {
       @JsonProperty("snapshot_bytes") long snapshotBytes,
       @JsonProperty("changelog_bytes") long changelogBytes,
       @JsonProperty("held_changelog_bytes") long heldChangelogBytes,
-      @JsonProperty("held_by") @Nullable String holdingConsumer) {}
+      @JsonProperty("held_by") @Nullable String holdingConsumer,
+      @JsonProperty("pinned_snapshot_id") @Nullable Long pinnedSnapshotId,
+      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis) {}
 
   /** Omits the tables whose audit has not finished. */
   static DiskUsage computeUsage(ClusterReport report) {
@@ -59,6 +61,7 @@ record DiskUsage(List<NodeDisk> nodes, List<TableDisk> tables) {
 
   private static @Nullable TableDisk describeTable(ClusterReport.Table table) {
     TableAudit.Usage usage = table.usage();
+    ClusterReport.Pin pin = table.pin();
     return usage == null
         ? null
         : new TableDisk(
@@ -67,6 +70,8 @@ record DiskUsage(List<NodeDisk> nodes, List<TableDisk> tables) {
             usage.snapshotBytes(),
             usage.changelogBytes(),
             usage.heldChangelogBytes(),
-            usage.holdingConsumer());
+            usage.holdingConsumer(),
+            pin == null ? null : pin.snapshotId(),
+            pin == null ? null : pin.expiresInMillis());
   }
 }

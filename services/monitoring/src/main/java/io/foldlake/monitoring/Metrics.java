@@ -180,7 +180,11 @@ final class Metrics {
         HistogramSnapshot.builder()
             .name(PREFIX + operation + "_duration_seconds")
             .help(
-                "Time from the arrival of a whole " + operation + " at this gateway to its result")
+                operation.equals("delivery")
+                    ? "Time from a snapshot's timestamp until this gateway has sent it to a reader that waited for it"
+                    : "Time from the arrival of a whole "
+                        + operation
+                        + " at this gateway to its result")
             .dataPoint(
                 new HistogramSnapshot.HistogramDataPointSnapshot(
                     ClassicHistogramBuckets.of(bounds, counts.bucketCounts()),

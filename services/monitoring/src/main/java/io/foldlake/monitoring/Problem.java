@@ -50,9 +50,12 @@ record Problem(
     UNDER_REPLICATED(Severity.WARNING),
     FILES_UNCHECKED(Severity.WARNING),
     DISK_LOW(Severity.WARNING),
+    SLOW_COMMITS(Severity.WARNING),
     BACKPRESSURE(Severity.WARNING),
     COMPACTION_BEHIND(Severity.WARNING),
     CONSUMER_LAGGING(Severity.WARNING),
+    COMMITS_DELAYED(Severity.INFO),
+    SNAPSHOTS_PINNED(Severity.INFO),
     NODE_DRAINING(Severity.INFO),
     NODE_DRAINED(Severity.INFO);
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param bucketOwners node ids by bucket; empty if unknown
  * @param snapshots the latest ones, newest first
  * @param tags snapshot ids by tag name
- * @param rounds with wall-clock times; null if the committer does not answer
+ * @param isIdle whether the table has no committer, for lack of recent commits
+ * @param rounds with wall-clock times; null if the table is idle or its committer does not answer
  */
 record TableDetail(
     String name,
@@ -31,6 +32,7 @@ record TableDetail(
     List<String> bucketOwners,
     List<RecentSnapshot> snapshots,
     Map<String, Long> tags,
+    boolean isIdle,
     RoundHistory.@Nullable Summary rounds) {
   private static final int SNAPSHOT_COUNT = 8;
 
@@ -57,6 +59,7 @@ record TableDetail(
         table.getBucketOwners(),
         readRecentSnapshots(table, head),
         head.state().tags(),
+        head.state().committerNodeId() == null,
         rounds == null ? null : convertToWallTime(table, rounds));
   }
 

@@ -20,7 +20,8 @@ class ActivityHistoryTest {
             500 * seconds,
             1 << 20,
             new TreeMap<>(Map.of("committed_rows", rowCount)),
-            new TreeMap<>(Map.of("commit", latency.getCounts()))));
+            new TreeMap<>(Map.of("commit", latency.getCounts())),
+            null));
   }
 
   @Test
@@ -72,7 +73,7 @@ class ActivityHistoryTest {
     return new TimedSample(
         seconds * 1_000_000_000,
         ActivityHistory.trimSample(
-            new NodeSample(1, 500 * seconds, 0, new TreeMap<>(counters), new TreeMap<>())));
+            new NodeSample(1, 500 * seconds, 0, new TreeMap<>(counters), new TreeMap<>(), null)));
   }
 
   @Test

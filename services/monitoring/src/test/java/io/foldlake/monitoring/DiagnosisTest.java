@@ -57,7 +57,8 @@ class DiagnosisTest {
     var content =
         new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, List.of(consumers));
     tables.add(
-        new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE, null, null));
+        new ClusterReport.Table(
+            name, 9, 0, "n0", content, null, MissingObjects.NONE, null, null, null));
   }
 
   private ClusterReport createReport() {
@@ -76,7 +77,7 @@ class DiagnosisTest {
         fileState,
         nodes,
         tables,
-        new Activity(2000, points, NodeUsage.CLASSES, Map.of()));
+        new Activity(2000, points, NodeUsage.CLASSES, Map.of(), List.of()));
   }
 
   @Test
@@ -205,10 +206,10 @@ class DiagnosisTest {
 
   @Test
   void backpressureCountsOnlyTheLastMinute() {
-    points.add(new Activity.Point(NOW_MILLIS - 60_000, 0, 0, 0, 0, 0, 100, null, null));
+    points.add(new Activity.Point(NOW_MILLIS - 60_000, 0, 0, 0, 0, 0, 100, null, null, null, 0));
     assertThat(findProblems()).isEmpty();
 
-    points.add(new Activity.Point(NOW_MILLIS - 59_000, 0, 0, 0, 0, 0, 3, null, null));
+    points.add(new Activity.Point(NOW_MILLIS - 59_000, 0, 0, 0, 0, 0, 3, null, null, null, 0));
     addTable("t", 2);
     assertThat(findCodes()).containsExactly(Code.BACKPRESSURE, Code.COMPACTION_BEHIND);
     assertThat(findProblems().getFirst().message()).contains("minute: 3.");
@@ -249,7 +250,7 @@ class DiagnosisTest {
   void hiddenTablesAppearInNoProblemOrMetric() throws IOException {
     tables.add(
         new ClusterReport.Table(
-            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE, null, null));
+            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE, null, null, null));
     addTable("public", 0);
     assertThat(findCodes()).containsExactly(Code.TABLE_UNREADABLE);
 
@@ -264,7 +265,7 @@ class DiagnosisTest {
   void reportsAnUnconfirmedTable() {
     tables.add(
         new ClusterReport.Table(
-            "t", 9, 0, null, null, "refused", MissingObjects.NONE, null, "damaged"));
+            "t", 9, 0, null, null, "refused", MissingObjects.NONE, null, "damaged", null));
     assertThat(findCodes()).containsExactly(Code.CATALOG_UNCONFIRMED);
   }
 

@@ -44,7 +44,8 @@ class MetricsTest {
     SortedMap<String, Long> counters = new TreeMap<>();
     counters.put(counterName, 2000L);
     byte[] body =
-        Metrics.describeNode(new NodeSample(1, 0, 0, counters, new TreeMap<>()), false).body();
+        Metrics.describeNode(new NodeSample(1, 0, 0, counters, new TreeMap<>(), null), false)
+            .body();
     assertThat(new String(body, UTF_8).lines())
         .filteredOn(line -> !line.startsWith("#") && !line.endsWith(" 0.0"))
         .map(line -> line.replaceFirst("^foldlake_", ""))

@@ -10,6 +10,7 @@ import io.foldlake.coordinator.VersionCheck;
 import io.foldlake.gateway.FlightGateway;
 import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.iceberg.IcebergHandler;
+import io.foldlake.monitoring.WaitRecorder;
 import io.foldlake.recovery.CatalogChecker;
 import io.foldlake.recovery.CatalogCopier;
 import io.foldlake.recovery.FencedObjectStore;
@@ -146,7 +147,10 @@ public final class Node implements AutoCloseable {
             ClusterMembership.start(
                 coordinator, localNode, Objects.toString(config.objectStore(), null)));
     RemovedNodes.startRecording(scheduler, startedMembership, config.dataDirectory());
-    var statistics = new NodeStatistics(transport, startedMembership);
+    WaitRecorder waits = addComponent(new WaitRecorder(scheduler, transport.getLocalAddress()));
+    waits.startPauseDetection();
+    transport.setCallObserver(waits);
+    var statistics = new NodeStatistics(transport, startedMembership, waits);
     statistics.addCounters(transport::getCounters);
     statistics.addCounters(scheduler::getCounters);
     statistics.addCounters(new ThreadCpuMeter()::getCounters);
@@ -274,6 +278,7 @@ public final class Node implements AutoCloseable {
                   statistics,
                   security));
       statistics.addCounters(gateway::getCounters);
+      statistics.addLatencies(gateway::getLatencies);
       http.addLazyHandler(
           ICEBERG_PATHS,
           () ->

@@ -51,8 +51,8 @@ final class NodeMonitoring implements AutoCloseable {
             collector,
             config.coordinatorAddresses(),
             config.objectStore() == null ? null : () -> store.list(EMPTY_NAMESPACE));
-    statistics.setGatewaySources(
-        tableServer::getLatencies, () -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
+    statistics.addLatencies(tableServer::getLatencies);
+    statistics.setDiagnosisSource(() -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
     http.addLazyHandler(
         ConsoleHandler.PATH_PREFIXES,
         () -> new ConsoleHandler(inspector, NodeMonitoring::isTableVisible));

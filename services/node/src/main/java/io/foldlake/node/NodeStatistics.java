@@ -3,6 +3,7 @@ package io.foldlake.node;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.gateway.call.NodeDescriber;
 import io.foldlake.monitoring.NodeSample;
+import io.foldlake.monitoring.WaitRecorder;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
@@ -51,13 +52,16 @@ final class NodeStatistics implements NodeDescriber {
 
   private final Transport transport;
   private final ClusterMembership membership;
+  private final WaitRecorder waits;
   private final List<Supplier<? extends Map<String, Long>>> counterSources =
       new CopyOnWriteArrayList<>();
-  private volatile Supplier<SortedMap<String, LatencyHistogram.Counts>> latencySource =
-      TreeMap::new;
+  private final List<Supplier<Map<String, LatencyHistogram.Counts>>> latencySources =
+      new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<Object> diagnosisSource;
 
-  NodeStatistics(Transport transport, ClusterMembership membership) {
+  NodeStatistics(Transport transport, ClusterMembership membership, WaitRecorder waits) {
+    this.waits = waits;
+    addCounters(waits::getCounters);
     this.transport = transport;
     this.membership = membership;
     transport.register(DESCRIBE, _ -> createReport());
@@ -67,21 +71,26 @@ final class NodeStatistics implements NodeDescriber {
     counterSources.add(source);
   }
 
-  /** Adds what only a gateway has. Called before the gateway takes requests. */
-  void setGatewaySources(
-      Supplier<SortedMap<String, LatencyHistogram.Counts>> latencies, Supplier<Object> diagnosis) {
-    latencySource = latencies;
+  void addLatencies(Supplier<Map<String, LatencyHistogram.Counts>> source) {
+    latencySources.add(source);
+  }
+
+  /** Called before a gateway takes requests. */
+  void setDiagnosisSource(Supplier<Object> diagnosis) {
     diagnosisSource = diagnosis;
   }
 
   NodeSample createSample() {
     Report report = createReport();
+    SortedMap<String, LatencyHistogram.Counts> latencies = new TreeMap<>();
+    latencySources.forEach(source -> latencies.putAll(source.get()));
     return new NodeSample(
         report.pid(),
         report.cpuMillis(),
         report.residentBytes(),
         report.counters(),
-        latencySource.get());
+        latencies,
+        waits.createSample());
   }
 
   @Override

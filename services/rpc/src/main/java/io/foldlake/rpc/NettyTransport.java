@@ -73,6 +73,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<PeerKey, Peer> peers = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
   private final AtomicLong lastCallId = new AtomicLong();
+  private volatile CallObserver observer = (_, _, _) -> {};
 
   /** Listens on {@code host:port}; port 0 selects a free port. Throws UncheckedIOException. */
   public NettyTransport(String host, int port, Scheduler scheduler) {
@@ -183,6 +184,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return localAddress;
   }
 
+  public void setCallObserver(CallObserver newObserver) {
+    observer = newObserver;
+  }
+
   /** Returns the traffic since the start, by counter name. */
   public SortedMap<String, Long> getCounters() {
     return counters.getValues();
@@ -203,6 +208,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   public <Q, R> CompletableFuture<R> call(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     var call = new PendingCall<>(address, method, new CompletableFuture<R>());
+    observer.observeCall(address, method, call.result());
     try {
       if (eventLoops.isShuttingDown()) {
         call.failCall("the transport is closed", null);

@@ -132,6 +132,7 @@ class AccessControlTest {
                     "restore_table",
                     "import_writers",
                     "run_maintenance",
+                    "release_iceberg_pins",
                     "alter_table",
                     "rename_table",
                     "drop_table"));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
@@ -130,9 +131,23 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
               Printer.formatBytes(table.snapshotBytes()),
               Printer.formatBytes(table.changelogBytes()),
               Printer.formatBytes(table.heldChangelogBytes()),
-              Objects.requireNonNullElse(table.heldBy(), "-")));
+              describeHolders(table)));
     }
     rows.finishRows();
+  }
+
+  private static String describeHolders(TableDisk table) {
+    var holders = new StringJoiner(", ").setEmptyValue("-");
+    if (table.heldBy() != null) {
+      holders.add(table.heldBy());
+    }
+    if (table.pinExpiresInMillis() != null) {
+      holders.add(
+          "pins from snapshot %d for %s"
+              .formatted(
+                  table.pinnedSnapshotId(), Durations.formatDuration(table.pinExpiresInMillis())));
+    }
+    return holders.toString();
   }
 
   private void printConsumers(List<TableConsumer> consumers) throws IOException {

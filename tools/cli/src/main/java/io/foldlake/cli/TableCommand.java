@@ -177,8 +177,17 @@ final class TableCommand {
 
   @Command(name = "expire", description = "Delete the snapshots and changes past retention now.")
   static final class Expire extends SingleTableCommand {
+    @Option(
+        names = "--release-iceberg-pins",
+        description =
+            "First release the snapshots that Iceberg readers have loaded. Their running queries can fail.")
+    boolean releasesIcebergPins;
+
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      if (releasesIcebergPins) {
+        table.releaseIcebergPins();
+      }
       table.expireSnapshots();
       TableDescription description = table.describeTable();
       printer.printResult(

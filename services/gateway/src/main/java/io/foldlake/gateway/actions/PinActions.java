@@ -2,6 +2,7 @@ package io.foldlake.gateway.actions;
 
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
+import io.foldlake.server.api.IcebergPins;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +21,13 @@ public final class PinActions {
   public void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
     actions.put("pin_snapshot", this::pinSnapshot);
     actions.put("unpin_snapshot", this::unpinSnapshot);
+    actions.put("release_iceberg_pins", this::releaseIcebergPins);
+  }
+
+  private Object releaseIcebergPins(JsonRequest request) {
+    IcebergPins.releasePins(
+        context.tables().getCoordinator(), context.openTable(request.allowFields()).getTableId());
+    return Map.of();
   }
 
   private Object pinSnapshot(JsonRequest request) {

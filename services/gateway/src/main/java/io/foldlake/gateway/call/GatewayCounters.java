@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.WorkClassCounter;
+import io.foldlake.server.LatencyHistogram;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,6 +27,7 @@ public final class GatewayCounters {
   public final LongAdder fetchedChangelogBytes = addCounter("gateway_fetched_changelog_bytes");
   public final LongAdder packedChangelogBytes = addCounter("gateway_packed_changelog_bytes");
   public final LongAdder cachedChangelogBytes = addCounter("gateway_cached_changelog_bytes");
+  public final LatencyHistogram deliveryLatency = new LatencyHistogram();
 
   void recordFailure(Throwable failure) {
     failedCalls.increment();

@@ -66,7 +66,7 @@ public final class ChangeSource implements MessageSource {
 
   /** The segments of a snapshot, or the new schema of one that changes columns. */
   private record SnapshotChanges(
-      List<ChangelogSegment> segments, @Nullable TableSchema newSchema) {}
+      List<ChangelogSegment> segments, @Nullable TableSchema newSchema, long timestampMillis) {}
 
   /**
    * A segment to send; {@code content} is null for a snapshot without selected changes, and {@code
@@ -98,6 +98,7 @@ public final class ChangeSource implements MessageSource {
   private final long endSnapshotId;
   private final @Nullable CommitTimeColumn commitTime;
   private final BatchSender sender;
+  private final DeliveryTimer timer;
   private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<ChangelogSegment> unrequestedSegments = new ArrayDeque<>();
   private final Deque<Delivery> deliveries = new ArrayDeque<>();
@@ -132,6 +133,7 @@ public final class ChangeSource implements MessageSource {
     this.call = call;
     call.setWorkClass(WorkClass.INTERACTIVE);
     this.table = context.openTable(call, request);
+    this.timer = new DeliveryTimer(context.counters().deliveryLatency, table::getClusterTimeMillis);
     this.skipsUnchangedUpdates = request.getFlag("skip_unchanged_updates");
     this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
@@ -212,6 +214,9 @@ public final class ChangeSource implements MessageSource {
 
   private void followLatestSnapshot() {
     if (newerSnapshot != null && newerSnapshot.isDone()) {
+      if (listedSnapshotId == latestSnapshotId && listings.isEmpty() && deliveries.isEmpty()) {
+        timer.selectSnapshot(listedSnapshotId + 1);
+      }
       latestSnapshotId = Math.max(latestSnapshotId, Futures.join(newerSnapshot));
       newerSnapshot = null;
     }
@@ -241,15 +246,17 @@ public final class ChangeSource implements MessageSource {
 
   private SnapshotChanges listChanges(long snapshotId) {
     List<ChangelogSegment> segments = ChangelogSegment.listSegments(table, snapshotId, files);
+    long timestampMillis = table.getTimestampMillis(snapshotId);
     if (!segments.isEmpty()) {
-      return new SnapshotChanges(segments, null);
+      return new SnapshotChanges(segments, null, timestampMillis);
     }
     TableDefinition definition = table.getDefinition();
     return new SnapshotChanges(
         segments,
         definition.history().findSchemaSnapshotId(snapshotId) == snapshotId
             ? definition.revertColumnsTo(snapshotId).schema()
-            : null);
+            : null,
+        timestampMillis);
   }
 
   private void requestSegments() {
@@ -278,6 +285,7 @@ public final class ChangeSource implements MessageSource {
         Listing listing = listings.removeFirst();
         SnapshotChanges changes = listing.changes().getValue().resultNow();
         listing.changes().releaseEntry();
+        timer.setTimestamp(listing.snapshotId(), changes.timestampMillis());
         unrequestedSegments.addAll(changes.segments());
         if (changes.segments().isEmpty()) {
           deliveries.addLast(
@@ -364,6 +372,9 @@ public final class ChangeSource implements MessageSource {
     }
     if (!isSent && endsSnapshot) {
       sender.sendMetadata(BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId()));
+    }
+    if (endsSnapshot) {
+      timer.finishSnapshot(delivery.snapshotId());
     }
     nextBatchIndex = isLastBatch ? 0 : nextBatchIndex + 1;
     if (isLastBatch) {

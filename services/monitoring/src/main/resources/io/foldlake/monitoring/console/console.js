@@ -6,6 +6,8 @@ import { createPlots } from "./plots.js";
 import { createDetailPanel } from "./table-detail.js";
 import { createConsumerPanel, createTablePanel, sortTables } from "./tables.js";
 import { createUsagePanel } from "./usage.js";
+import { getViewValue, restoreFocus, trackViewState } from "./view-state.js";
+import { createWaitPanel } from "./waits.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const CLUSTER_TIMEOUT_MILLIS = 30_000;
@@ -19,10 +21,12 @@ const setTables = createTablePanel(getElement("tables"));
 const setDetail = createDetailPanel(getElement("detail"));
 const clusterViews = [
   createPlots(getElement("plots")),
+  createWaitPanel(getElement("waits")),
   createConsumerPanel(getElement("consumers")),
   createNodePanel(getElement("nodes"), createUsagePanel(getElement("usage"))),
 ];
 let latestCluster;
+let shownName;
 let pendingDetail;
 let staleTimer;
 
@@ -37,11 +41,12 @@ async function fetchJson(path, timeoutMillis) {
 }
 
 async function showSelectedTable() {
-  const name = new URLSearchParams(location.hash.slice(1)).get("table");
+  const name = getViewValue("table");
+  const findTable = (tableName) => latestCluster.tables.find((table) => table.name === tableName);
+  // The order changes with each compaction, which must not change the table that is shown.
   const table =
-    name === null
-      ? sortTables(latestCluster.tables)[0]
-      : latestCluster.tables.find((candidate) => candidate.name === name);
+    name === null ? (findTable(shownName) ?? sortTables(latestCluster.tables)[0]) : findTable(name);
+  shownName = table?.name;
   setTables(latestCluster, table?.name);
   if (!table) {
     pendingDetail = undefined;
@@ -75,6 +80,7 @@ async function refreshPage() {
       }
     }
   }
+  const isFirstReply = !latestCluster;
   latestCluster = cluster;
   getElement("updated").textContent =
     `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis + cluster.wall_clock_offset_millis)}`;
@@ -99,6 +105,9 @@ async function refreshPage() {
   );
   // The next poll does not wait for the table.
   void showSelectedTable();
+  if (isFirstReply) {
+    restoreFocus();
+  }
 }
 
 function setConnectionError(error) {
@@ -130,4 +139,5 @@ window.addEventListener("hashchange", async () => {
     getElement("detail").scrollIntoView({ block: "nearest" });
   }
 });
+trackViewState();
 pollCluster();

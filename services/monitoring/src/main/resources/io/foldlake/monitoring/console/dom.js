@@ -20,9 +20,9 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   );
 }
 
-/** Fits a user's name to its column: wrapped in a narrow window, else shortened, with a tooltip. */
+/** Wraps a user's name to fit its column. */
 export function createName(name) {
-  return createElement("span", { class: "name", title: name }, name);
+  return createElement("span", { class: "name" }, name);
 }
 
 export function createBadge(text, severity) {
@@ -36,7 +36,8 @@ export function createMeter(fraction, severity) {
 }
 
 /**
- * Each column has a `title`, a `renderCell` function of the row and optionally `isNumber`.
+ * Each column has a `title`, a `renderCell` function of the row and optionally `isNumber`. One
+ * whose title is not a string also has a `label`, which narrow windows show in each cell.
  * `getKey` identifies a row across updates.
  */
 export function createTable(columns, rows, getKey) {
@@ -45,7 +46,11 @@ export function createTable(columns, rows, getKey) {
       "tr",
       { "data-key": key },
       columns.map((column) =>
-        createElement(tag, column.isNumber ? { class: "number" } : {}, getContent(column)),
+        createElement(
+          tag,
+          { class: column.isNumber ? "number" : "", "data-label": column.label ?? column.title },
+          getContent(column),
+        ),
       ),
     );
   return createElement(

@@ -3,6 +3,7 @@ import { formatBytes, formatInteger, MISSING_VALUE } from "./format.js";
 import { createListPanel } from "./list-panel.js";
 import { createShareBar, sumValues } from "./shares.js";
 import { RESOURCES } from "./usage.js";
+import { getViewValue, setViewValue } from "./view-state.js";
 
 /** From this count, a map of all nodes precedes the list. */
 const MIN_MAPPED_NODE_COUNT = 9;
@@ -102,11 +103,11 @@ export function createNodePanel(section, setUsage) {
   });
   const collator = new Intl.Collator("en", { numeric: true });
   let latestCluster;
-  let selectedId;
 
   function setCluster(cluster) {
     latestCluster = cluster;
-    selectedId = cluster.nodes.find((node) => node.id === selectedId)?.id;
+    const requestedId = getViewValue("node");
+    const selectedId = cluster.nodes.find((node) => node.id === requestedId)?.id;
     setUsage(cluster.activity, selectedId);
     const usageByNodeId = new Map(Object.entries(cluster.activity.usage));
     const nodes = cluster.nodes
@@ -128,7 +129,7 @@ export function createNodePanel(section, setUsage) {
   section.addEventListener("click", ({ target }) => {
     const button = target.closest("td button");
     if (button) {
-      selectedId = button.value === selectedId ? undefined : button.value;
+      setViewValue("node", button.value === getViewValue("node") ? "" : button.value);
       setCluster(latestCluster);
     }
   });

@@ -4,6 +4,7 @@ import { createListPanel } from "./list-panel.js";
 import { sumValues } from "./shares.js";
 import { updateContent } from "./update.js";
 
+const NO_LEADER_NOTE = "unknown without a leader";
 const PROBLEM_COLUMNS = [
   { title: "Severity", renderCell: ({ severity }) => createBadge(severity, severity) },
   {
@@ -40,6 +41,9 @@ export function renderSummary(container, cluster) {
   const storageNodes = liveNodes.filter((node) => node.roles.includes("storage"));
   const usages = Object.values(cluster.activity.usage);
   const createAvailabilityCard = (title, nodes, note) => {
+    if (nodes.length === 0) {
+      return createCard(title, MISSING_VALUE, NO_LEADER_NOTE);
+    }
     const liveCount = nodes.filter((node) => node.is_alive).length;
     const severity = liveCount < nodes.length ? "warning" : "";
     return createCard(
@@ -52,7 +56,7 @@ export function renderSummary(container, cluster) {
   const createLeaderCard = (title, ...content) =>
     cluster.leader
       ? createCard(title, ...content)
-      : createCard(title, MISSING_VALUE, "unknown without a leader");
+      : createCard(title, MISSING_VALUE, NO_LEADER_NOTE);
   const describeReplication = () => {
     const lostCount = computeSum(cluster.tables, (table) => table.missing_objects.count);
     if (lostCount > 0) {
@@ -86,7 +90,7 @@ export function renderSummary(container, cluster) {
       ),
       cluster.leader ? `leader ${cluster.leader}` : "no leader",
     ),
-    cluster.replica_count > 0
+    cluster.replica_count !== 0
       ? [
           createLeaderCard(
             "Replication",
@@ -120,7 +124,6 @@ export function createProblemPanel(section, verdict) {
     title: "Problems",
     columns: PROBLEM_COLUMNS,
     getKey: (problem) => `${problem.code} ${problem.command}`,
-    getSearchText: (problem) => `${problem.severity} ${problem.code} ${problem.message}`,
   });
   return (problems) => {
     const count = problems.filter((problem) => problem.severity !== "info").length;

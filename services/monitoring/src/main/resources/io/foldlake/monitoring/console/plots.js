@@ -6,6 +6,14 @@ const AREA = { left: 50, top: 10, bottom: 112 };
 const MIN_SPAN_MILLIS = 60_000;
 const SERIES_CLASSES = ["first", "second"];
 
+function describeLatencyPlot(title, field) {
+  return {
+    title,
+    formatValue: formatLatency,
+    series: { p50: (point) => point[field]?.p50_millis, p99: (point) => point[field]?.p99_millis },
+  };
+}
+
 const PLOTS = [
   {
     title: "Changes a second",
@@ -15,14 +23,8 @@ const PLOTS = [
       "sent to readers": (point) => point.sent_change_rate,
     },
   },
-  {
-    title: "Commit latency",
-    formatValue: formatLatency,
-    series: {
-      p50: (point) => point.commit_latency?.p50_millis,
-      p99: (point) => point.commit_latency?.p99_millis,
-    },
-  },
+  describeLatencyPlot("Commit latency", "commit_latency"),
+  describeLatencyPlot("Delivery latency", "delivery_latency"),
   {
     title: "Requests a second",
     formatValue: formatCompact,
@@ -31,14 +33,7 @@ const PLOTS = [
       "keys looked up": (point) => point.lookup_key_rate,
     },
   },
-  {
-    title: "Lookup latency",
-    formatValue: formatLatency,
-    series: {
-      p50: (point) => point.lookup_latency?.p50_millis,
-      p99: (point) => point.lookup_latency?.p99_millis,
-    },
-  },
+  describeLatencyPlot("Lookup latency", "lookup_latency"),
 ];
 
 /** Returns a round axis maximum, whose half is also round. */

@@ -5,7 +5,8 @@ import { createPartName, createShareBar, sumValues } from "./shares.js";
 
 const formatMicros = (micros) => formatLatency(micros / 1000);
 const createNote = (text) => createElement("p", { class: "muted" }, text);
-const NO_COMMITTER_NOTE = "The committer does not answer";
+const describeAbsence = (isIdle) =>
+  isIdle ? "Idle: the next commit starts a committer" : "The committer does not answer";
 
 function createStageBar(microsByStage, roundCount = 1) {
   return createShareBar(Object.keys(microsByStage), Object.values(microsByStage), (micros) =>
@@ -16,7 +17,7 @@ function createStageBar(microsByStage, roundCount = 1) {
 const SLOW_ROUND_COLUMNS = [
   { title: "Snapshot", renderCell: (round) => String(round.snapshot_id) },
   { title: "Time", renderCell: (round) => formatTime(round.time_millis) },
-  { title: "Slowest owner", renderCell: (round) => createName(round.slowest_owner) },
+  { title: "Last owner to answer", renderCell: (round) => createName(round.slowest_owner) },
   {
     title: "Slowest stage",
     renderCell: ({ slowest_stage: stage, micros_by_stage: micros }) =>
@@ -32,9 +33,9 @@ const SLOW_ROUND_COLUMNS = [
   },
 ];
 
-export function createRoundStages(rounds) {
+export function createRoundStages({ rounds, is_idle: isIdle }) {
   if (!rounds?.round_count) {
-    return createNote(rounds ? "None since this committer began" : NO_COMMITTER_NOTE);
+    return createNote(rounds ? "None since this committer began" : describeAbsence(isIdle));
   }
   const { round_count: roundCount, micros_by_stage: microsByStage } = rounds;
   const totalMicros = sumValues(Object.values(microsByStage));
@@ -57,8 +58,8 @@ export function createRoundStages(rounds) {
   ];
 }
 
-export function createSlowRounds(rounds) {
+export function createSlowRounds({ rounds, is_idle: isIdle }) {
   return rounds?.slow_rounds.length > 0
     ? createTable(SLOW_ROUND_COLUMNS, rounds.slow_rounds, (round) => round.snapshot_id)
-    : createNote(rounds ? "None" : NO_COMMITTER_NOTE);
+    : createNote(rounds ? "None" : describeAbsence(isIdle));
 }

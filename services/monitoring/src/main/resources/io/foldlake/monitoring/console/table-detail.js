@@ -1,5 +1,5 @@
 import { createElement, createName, createTable } from "./dom.js";
-import { formatBytes, formatCount, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { createRoundStages, createSlowRounds } from "./rounds.js";
 import { updateContent } from "./update.js";
 
@@ -102,6 +102,23 @@ function createPairs(title, pairs) {
   return createElement("p", { class: "muted" }, entries);
 }
 
+/** Describes one copy of the table's files, and what keeps them beyond their retention. */
+function describeStorage({ usage, pin }) {
+  const parts = [];
+  if (usage) {
+    parts.push(
+      `At the last check of its files: latest snapshot ${formatBytes(usage.live_bytes)}, earlier snapshots ${formatBytes(usage.snapshot_bytes)}, changelog ${formatBytes(usage.changelog_bytes + usage.held_changelog_bytes)}. `,
+    );
+  }
+  if (pin) {
+    parts.push(
+      `Iceberg readers or divided scans keep snapshot ${pin.snapshot_id} and all later ones for up to ${formatDuration(pin.expires_in_millis)}. Release those of Iceberg readers with `,
+      createElement("code", {}, "foldlake table expire --release-iceberg-pins TABLE"),
+    );
+  }
+  return parts;
+}
+
 /** Fills `section` with one table's details, and returns the function that sets them. */
 export function createDetailPanel(section) {
   const heading = createElement("div", { class: "heading" });
@@ -121,7 +138,8 @@ export function createDetailPanel(section) {
     createPart("Time of a round", roundStages),
     createPart("Latest rounds over 1 s", slowRounds),
   );
-  section.append(heading, grid);
+  const storage = createElement("p", { id: "table-storage", class: "muted" });
+  section.append(heading, storage, grid);
   return (table, detail) => {
     section.hidden = !table;
     if (!table) {
@@ -132,13 +150,14 @@ export function createDetailPanel(section) {
       : createElement(
           "span",
           { class: "muted" },
-          `${formatCount(detail.sorted_run_counts.length, "bucket")} · snapshots ${table.earliest_snapshot_id} to ${detail.snapshots[0]?.id ?? table.snapshot_id} · committer ${table.committer ?? "none"}`,
+          `${formatCount(detail.sorted_run_counts.length, "bucket")} · snapshots ${table.earliest_snapshot_id} to ${detail.snapshots[0]?.id ?? table.snapshot_id} · ${table.committer ? `committer ${table.committer}` : "idle"}`,
         );
     updateContent(heading, createElement("h2", {}, table.name), note);
+    updateContent(storage, describeStorage(table));
     grid.style.display = detail.error ? "none" : "";
     if (!detail.error) {
-      updateContent(roundStages, createRoundStages(detail.rounds));
-      updateContent(slowRounds, createSlowRounds(detail.rounds));
+      updateContent(roundStages, createRoundStages(detail));
+      updateContent(slowRounds, createSlowRounds(detail));
       updateContent(
         heatMap,
         createHeatMap(detail),

@@ -65,12 +65,21 @@ const CONSUMER_COLUMNS = [
     renderCell: (consumer) => formatInteger(consumer.lag_snapshots),
   },
   { title: "Lag", isNumber: true, renderCell: (consumer) => formatDuration(consumer.lag_ms) },
+  {
+    title: "Holds",
+    isNumber: true,
+    renderCell: ({ consumer, usage }) =>
+      usage?.holding_consumer === consumer
+        ? formatBytes(usage.held_changelog_bytes)
+        : MISSING_VALUE,
+  },
   { title: "Expires in", isNumber: true, renderCell: renderExpiry },
 ];
 
-/** Returns the tables that cannot be read, then those that are paced, then the others by size. */
+/** Returns the tables that cannot be read, then the others by their share of the run limit and by size. */
 export function sortTables(tables) {
-  const getRank = ({ content }) => (content ? Math.sign(content.delayed_bucket_count) : 2);
+  const getRank = ({ content }) =>
+    content ? content.max_sorted_run_count / content.sorted_run_limit : Number.MAX_VALUE;
   return tables.toSorted(
     (first, second) =>
       getRank(second) - getRank(first) || second.content?.row_count - first.content?.row_count || 0,
@@ -109,7 +118,11 @@ export function createConsumerPanel(section) {
     setRows(
       cluster.tables
         .flatMap((table) =>
-          (table.content?.consumers ?? []).map((consumer) => ({ ...consumer, table: table.name })),
+          (table.content?.consumers ?? []).map((consumer) => ({
+            ...consumer,
+            table: table.name,
+            usage: table.usage,
+          })),
         )
         .sort((first, second) => getRemainingMillis(first) - getRemainingMillis(second)),
     );

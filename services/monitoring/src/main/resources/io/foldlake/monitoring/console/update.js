@@ -1,5 +1,6 @@
 // Changes only what differs, so that selections, the focus and clicks in progress survive an update.
 import { saveSelection } from "./selection.js";
+import { fitTable } from "./table-layout.js";
 
 /** Nodes of one kind can take each other's content. */
 function getKind(node) {
@@ -81,6 +82,9 @@ export function updateContent(container, ...children) {
   const restoreSelection = saveSelection(container);
   updateChildren(container, source);
   restoreSelection();
+  if (container.matches(".scroll")) {
+    fitTable(container);
+  }
   // An element loses the focus when its row moves.
   if (focused !== document.activeElement && container.contains(focused)) {
     focused.focus({ preventScroll: true });

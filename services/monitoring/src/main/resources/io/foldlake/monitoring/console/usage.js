@@ -21,10 +21,11 @@ function createUsageTable(title, classes, usages) {
     ),
   }));
   const columns = [
-    { title, renderCell: (row) => row.title },
+    { title, label: "", renderCell: (row) => row.title },
     { title: "Total", isNumber: true, renderCell: (row) => row.formatValue(sumValues(row.values)) },
     ...classes.map((name, index) => ({
       title: createPartName(name, index),
+      label: name,
       isNumber: true,
       renderCell: ({ values, formatValue }) =>
         index < values.length ? formatValue(values[index]) : "",
