@@ -7,6 +7,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.store.MemoryObjectStore;
 import io.foldlake.table.metadata.SnapshotDelta;
@@ -131,6 +132,38 @@ class CommitSequencerTest {
 
     assertThat(table.findOutcome(successor)).isEqualTo(ErrorCode.TEMPORARILY_REFUSED);
     assertThat(closeGroup().getCommits()).containsExactly(other);
+  }
+
+  @Test
+  void keepsCommitInFlightWhoseGatewayIsSuspected() {
+    PendingCommit inFlight = submitCommit("n1", "a", 1);
+    CommitGroup first = closeGroup();
+    suspectedNodeIds.add("n1");
+    PendingCommit other = submitCommit("n2", "b", 1);
+
+    assertThat(closeGroup().getCommits()).containsExactly(other);
+    publishGroup(first);
+
+    assertThat(table.findOutcome(inFlight)).isEqualTo(new CommitResult(1, 0, false));
+  }
+
+  @Test
+  void checksBaseOfRestoreOnlyAfterRoundsInFlight() {
+    submitCommit("n1", "a", 1);
+    CommitGroup first = closeGroup();
+    PendingCommit restore =
+        table.createCommit(
+            "n1",
+            table
+                .createDescriptor("b", 1)
+                .withRestore(0, new CommitterProtocol.RestoreCondition(0, 1)));
+    sequencer.enqueueCommits(List.of(restore));
+
+    assertThat(tryCloseGroup()).isNull();
+    publishGroup(first);
+
+    assertThat(closeGroup().getCommits()).isEmpty();
+    assertThat(table.findOutcome(restore)).isEqualTo(ErrorCode.TEMPORARILY_REFUSED);
   }
 
   @Test
