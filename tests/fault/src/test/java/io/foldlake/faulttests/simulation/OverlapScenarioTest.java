@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
@@ -97,6 +98,24 @@ class OverlapScenarioTest {
           assertThat(awaitSnapshotIds(results)).containsExactly(1L, 1L, 1L);
           assertThat(scenario.readChanges())
               .containsExactly("+I 1=v1", "-U 1=v1", "+U 1=v2", "-U 1=v2", "+U 1=v3");
+        });
+  }
+
+  @Test
+  void publishesNoSuccessorInPlaceOfRefusedRound() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNode gateway = scenario.findCommitter();
+          TableState unchanged = scenario.readState();
+          var release = new CompletableFuture<Void>();
+          scenario.interceptNextCall("updateHead", _ -> release.thenApply(_ -> unchanged).join());
+          var results = submitUpdates(scenario, gateway, 2);
+
+          release.complete(null);
+
+          assertThat(awaitSnapshotIds(results)).containsExactly(1L, 1L);
+          assertThat(scenario.readChanges()).containsExactly("+I 1=v1", "-U 1=v1", "+U 1=v2");
         });
   }
 
