@@ -77,7 +77,7 @@ class WorkClassTransportTest {
         for (int payloadBytes = 0; payloadBytes < sizeBytes; ) {
           ByteBuffer header = ByteBuffer.wrap(input.readNBytes(28));
           boolean isPing = header.get(2) == 3;
-          assertThat(header.get(1)).isEqualTo((byte) 4);
+          assertThat(header.get(1)).isEqualTo((byte) NodeVersion.PROTOCOL_VERSION);
           assertThat(header.get(3)).isEqualTo((byte) (isPing ? expectedByte & 0xF0 : expectedByte));
           input.skipNBytes(header.getInt(16));
           payloadBytes += header.getInt(16);
