@@ -22,6 +22,11 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isBatchable(int sizeBytes) {
+    return sizeBytes <= MAX_BATCH_BYTES;
+  }
+
+  @Override
   public ByteBuffer readRange(String name, long offset, int length) {
     byte[] content = getContent(name);
     if (offset < 0 || length < 0 || offset > content.length - length) {

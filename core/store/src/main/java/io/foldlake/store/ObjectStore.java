@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ObjectStore {
   int MAX_OBJECT_BYTES = 512 << 20;
+  int MAX_BATCH_BYTES = 4 << 20;
 
   /** Ends the names of objects that usually outlive the others, and are stored apart from them. */
   String LONG_LIVED_EXTENSION = ".changelog";
@@ -34,6 +35,19 @@ public interface ObjectStore {
   /** As {@link #put}, for an object that no commit waits for. It leaves the disks to other puts. */
   default void putInBackground(String name, List<ByteBuffer> content) {
     put(name, content);
+  }
+
+  /**
+   * As {@link #put} for each entry. The names have one namespace and placement key, and the
+   * contents total at most {@link #MAX_BATCH_BYTES}. After a failure, any subset may exist.
+   */
+  default void putBatch(Map<String, List<ByteBuffer>> contentsByName) {
+    contentsByName.forEach(this::put);
+  }
+
+  /** Returns whether an object costs less in a {@link #putBatch} than in a put of its own. */
+  default boolean isBatchable(int sizeBytes) {
+    return false;
   }
 
   /**
@@ -136,6 +150,7 @@ public interface ObjectStore {
 
   /**
    * Returns a placement key whose replicas include this node, if there is one, and else any key.
+   * Consecutive calls usually return the same key, so that their objects can share a batch.
    */
   default int chooseLocalPlacementKey(String namespace) {
     return 0;

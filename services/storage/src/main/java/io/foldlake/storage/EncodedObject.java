@@ -1,6 +1,6 @@
 package io.foldlake.storage;
 
-import io.foldlake.storage.StorageProtocol.WriteRequest;
+import io.foldlake.storage.StorageProtocol.Chunk;
 import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,16 +10,10 @@ import java.util.List;
 final class EncodedObject {
   private final String name;
   private final int sizeBytes;
-  private final boolean isBackground;
   private final List<ByteBuffer> payload = new ArrayList<>();
   private final ByteBuffer checksums;
 
   EncodedObject(String name, List<ByteBuffer> content) {
-    this(name, content, false);
-  }
-
-  EncodedObject(String name, List<ByteBuffer> content, boolean isBackground) {
-    this.isBackground = isBackground;
     this.name = name;
     sizeBytes = ObjectStore.computeSizeBytes(name, content);
     ObjectFormat format = new ObjectFormat(name);
@@ -61,13 +55,9 @@ final class EncodedObject {
     };
   }
 
-  /**
-   * Returns the requests of one upload, each with at most {@code chunkBytes}, without copying
-   * content.
-   */
-  List<WriteRequest> createRequests(
-      String nodeId, long generationVersion, long uploadId, int chunkBytes) {
-    List<WriteRequest> requests = new ArrayList<>();
+  /** Returns the payload in chunks of at most {@code chunkBytes}, without copying content. */
+  List<Chunk> createChunks(int chunkBytes) {
+    List<Chunk> chunks = new ArrayList<>();
     BufferCursor cursor = new BufferCursor(payload);
     for (int offset = 0; cursor.getRemainingBytes() > 0; ) {
       int length = Math.min(chunkBytes, cursor.getRemainingBytes());
@@ -75,19 +65,9 @@ final class EncodedObject {
           checksums.slice(
               ObjectFormat.countBlocks(offset) * ObjectFormat.CHECKSUM_BYTES,
               ObjectFormat.countBlocks(length) * ObjectFormat.CHECKSUM_BYTES);
-      requests.add(
-          new WriteRequest(
-              nodeId,
-              generationVersion,
-              uploadId,
-              name,
-              sizeBytes,
-              offset,
-              cursor.sliceBytes(length),
-              chunkChecksums,
-              isBackground));
+      chunks.add(new Chunk(name, sizeBytes, offset, cursor.sliceBytes(length), chunkChecksums));
       offset += length;
     }
-    return requests;
+    return chunks;
   }
 }

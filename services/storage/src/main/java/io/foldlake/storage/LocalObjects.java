@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -87,26 +88,55 @@ final class LocalObjects {
 
   /** Stores a complete object durably, replacing any earlier copy. */
   void publishObject(ObjectWriter writer) throws IOException {
-    String name = writer.getName();
-    switch (writer) {
-      case PackedObjectWriter packed -> packBodies(Map.of(name, packed.getBody()));
-      case ObjectFileWriter file -> files.renameFile(file);
+    publishObjects(List.of(writer));
+  }
+
+  /**
+   * As {@link #publishObject}. The packed objects share a write. After a failure, each may exist.
+   */
+  void publishObjects(List<ObjectWriter> writers) throws IOException {
+    Map<String, List<ByteBuffer>> bodies = new LinkedHashMap<>();
+    for (ObjectWriter writer : writers) {
+      switch (writer) {
+        case PackedObjectWriter packed -> bodies.put(packed.getName(), packed.getBody());
+        case ObjectFileWriter file -> publishFile(file);
+      }
     }
-    forgetCopyState(name);
-    // A deletion adds its tombstone first, so either it or this check removes the copy.
-    if (isDeleted(name)) {
-      trimCopies(List.of(name));
+    if (!bodies.isEmpty()) {
+      packBodies(bodies);
+      admitCopies(bodies.keySet());
+    }
+  }
+
+  private void publishFile(ObjectFileWriter writer) throws IOException {
+    String name = writer.getName();
+    files.renameFile(writer);
+    admitCopies(List.of(name));
+    try {
+      files.syncNamespace(ObjectName.parseName(name).namespace());
+    } catch (IOException e) {
+      listeners.onUnreportedCopy.accept(name);
+      throw e;
+    }
+  }
+
+  /**
+   * Forgets the state of the replaced copies. Removes the copies of deleted names, and then throws.
+   */
+  private void admitCopies(Collection<String> names) throws IOException {
+    List<String> deletedNames = new ArrayList<>();
+    for (String name : names) {
+      forgetCopyState(name);
+      // A deletion adds its tombstone first, so either it or this check removes the copy.
+      if (isDeleted(name)) {
+        deletedNames.add(name);
+      }
+    }
+    if (!deletedNames.isEmpty()) {
+      trimCopies(deletedNames);
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
-          "Object " + name + " was deleted, and its name cannot be reused");
-    }
-    if (writer instanceof ObjectFileWriter) {
-      try {
-        files.syncNamespace(ObjectName.parseName(name).namespace());
-      } catch (IOException e) {
-        listeners.onUnreportedCopy.accept(name);
-        throw e;
-      }
+          "Object " + deletedNames.getFirst() + " was deleted, and its name cannot be reused");
     }
   }
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Writes one object to a temporary file, which closing deletes unless it was renamed. Not
  * thread-safe.
  */
-final class ObjectFileWriter implements ObjectWriter {
+final class ObjectFileWriter extends ObjectWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectFileWriter.class);
 
   /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
@@ -27,25 +27,19 @@ final class ObjectFileWriter implements ObjectWriter {
 
   private final Disk disk;
   private final String temporaryPath;
-  private final String name;
   private final TransferBuffers buffers;
-  private final ObjectFormat format;
-  private final int totalPayloadBytes;
   private final Disk.OutputFile file;
   private @Nullable Semaphore backgroundSyncPermits;
-  private int writtenBytes;
   private int syncedBytes;
   private boolean isClosed;
 
   ObjectFileWriter(
       Disk disk, TransferBuffers buffers, String temporaryPath, String name, int sizeBytes)
       throws IOException {
+    super(name, sizeBytes);
     this.disk = disk;
     this.temporaryPath = temporaryPath;
-    this.name = name;
     this.buffers = buffers;
-    format = new ObjectFormat(name);
-    totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
     file = disk.overwriteFile(temporaryPath, ObjectFormat.computeFileBytes(totalPayloadBytes));
   }
 
@@ -54,30 +48,13 @@ final class ObjectFileWriter implements ObjectWriter {
    * background objects in the disk's queue. See journal/background-writes.md.
    */
   @Override
-  public void moveToBackground(Semaphore syncPermits) {
+  void moveToBackground(Semaphore syncPermits) {
     backgroundSyncPermits = syncPermits;
   }
 
   @Override
-  public String getName() {
-    return name;
-  }
-
-  @Override
-  public int getWrittenPayloadBytes() {
-    return writtenBytes;
-  }
-
-  @Override
-  public boolean isComplete() {
-    return writtenBytes == totalPayloadBytes;
-  }
-
-  @Override
-  public void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
+  void appendBlocks(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
     BufferCursor cursor = new BufferCursor(payload);
-    int length = cursor.getRemainingBytes();
-    ObjectFormat.checkChunk(length, checksums, totalPayloadBytes - writtenBytes);
     ByteBuffer remainingChecksums = checksums.duplicate();
     CRC32C crc = new CRC32C();
     ByteBuffer blocks = buffers.acquireBuffer();

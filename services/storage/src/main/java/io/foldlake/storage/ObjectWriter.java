@@ -6,22 +6,49 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Receives one object, which closing discards unless it was published. Not thread-safe. */
-sealed interface ObjectWriter extends AutoCloseable permits ObjectFileWriter, PackedObjectWriter {
-  String getName();
+abstract sealed class ObjectWriter implements AutoCloseable
+    permits ObjectFileWriter, PackedObjectWriter {
+  private final String name;
+  final ObjectFormat format;
+  final int totalPayloadBytes;
 
-  int getWrittenPayloadBytes();
+  /** The payload bytes that were appended, which {@link #appendBlocks} advances. */
+  int writtenBytes;
 
-  boolean isComplete();
+  ObjectWriter(String name, int sizeBytes) {
+    this.name = name;
+    format = new ObjectFormat(name);
+    totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
+  }
+
+  final String getName() {
+    return name;
+  }
+
+  final int getWrittenPayloadBytes() {
+    return writtenBytes;
+  }
+
+  final boolean isComplete() {
+    return writtenBytes == totalPayloadBytes;
+  }
 
   /**
    * Appends whole blocks, or the rest of the payload, after verifying them against {@code
    * checksums}. The caller does not modify the buffers afterwards.
    */
-  void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException;
+  final void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
+    int length = new BufferCursor(payload).getRemainingBytes();
+    ObjectFormat.checkChunk(length, checksums, totalPayloadBytes - writtenBytes);
+    appendBlocks(payload, checksums);
+  }
+
+  /** Implements {@link #appendPayload} for arguments whose lengths are valid. */
+  abstract void appendBlocks(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException;
 
   /** Makes each of the syncs that the writer issues itself take one of {@code syncPermits}. */
-  default void moveToBackground(Semaphore syncPermits) {}
+  void moveToBackground(Semaphore syncPermits) {}
 
   @Override
-  default void close() {}
+  public void close() {}
 }

@@ -9,39 +9,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects a small object in memory, without copying it, as the body of a segment record. */
-final class PackedObjectWriter implements ObjectWriter {
-  private final String name;
-  private final ObjectFormat format;
-  private final int totalPayloadBytes;
+final class PackedObjectWriter extends ObjectWriter {
   private final List<ByteBuffer> body = new ArrayList<>();
-  private int writtenBytes;
 
   PackedObjectWriter(String name, int sizeBytes) {
-    this.name = name;
-    format = new ObjectFormat(name);
-    totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
+    super(name, sizeBytes);
   }
 
   @Override
-  public String getName() {
-    return name;
-  }
-
-  @Override
-  public int getWrittenPayloadBytes() {
-    return writtenBytes;
-  }
-
-  @Override
-  public boolean isComplete() {
-    return writtenBytes == totalPayloadBytes;
-  }
-
-  @Override
-  public void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
+  void appendBlocks(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
     BufferCursor cursor = new BufferCursor(payload);
     int length = cursor.getRemainingBytes();
-    ObjectFormat.checkChunk(length, checksums, totalPayloadBytes - writtenBytes);
     ByteBuffer actualChecksums =
         format.computeBlockChecksums(payload, writtenBytes / BLOCK_PAYLOAD_BYTES);
     if (!actualChecksums.equals(checksums)) {

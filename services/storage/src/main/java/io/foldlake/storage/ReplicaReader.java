@@ -201,7 +201,7 @@ final class ReplicaReader {
             }
             if (group.getReplicaIds().stream()
                 .anyMatch(nodeId -> lacksCopy(failures.get(nodeId)))) {
-              cluster.requestRepair(attempt.nodeId(), request.name());
+              cluster.requestRepair(attempt.nodeId(), List.of(request.name()));
             }
             return range;
           }

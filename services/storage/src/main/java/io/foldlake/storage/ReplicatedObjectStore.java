@@ -60,6 +60,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
   private final StorageCluster cluster;
   private final NodeHealth health;
   private final ReplicaReader reader;
+  private final LocalGroupChooser groupChooser;
 
   /** The group of the latest put that had to use a disk's reserve, or -1. */
   private volatile int exhaustedGroupIndex = -1;
@@ -76,6 +77,10 @@ public final class ReplicatedObjectStore implements ObjectStore {
             ? new StorageCluster(scheduler, transport, membership)
             : localNode.getCluster();
     health = new NodeHealth(scheduler, cluster);
+    groupChooser =
+        new LocalGroupChooser(
+            cluster.getLocalNodeId(),
+            nodeId -> health.getCondition(nodeId) == NodeHealth.Condition.HEALTHY);
     reader =
         new ReplicaReader(
             scheduler, cluster, health, localNode == null ? null : localNode.getObjects());
@@ -83,29 +88,58 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public void put(String name, List<ByteBuffer> content) {
-    putObject(new EncodedObject(name, content, false));
+    putObjects(new PutContent(List.of(new EncodedObject(name, content)), false));
+  }
+
+  @Override
+  public void putBatch(Map<String, List<ByteBuffer>> contentsByName) {
+    List<EncodedObject> objects = new ArrayList<>();
+    contentsByName.forEach((name, content) -> objects.add(new EncodedObject(name, content)));
+    var batch = new PutContent(objects, false);
+    if (batch.computeSizeBytes() > MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException(
+          "a batch has sizeBytes=%d, above the limit of %d"
+              .formatted(batch.computeSizeBytes(), MAX_BATCH_BYTES));
+    }
+    if (!objects.isEmpty()) {
+      putObjects(batch);
+    }
+  }
+
+  /** A larger object gets a file with its own syncs, so a batch would only delay it. */
+  @Override
+  public boolean isBatchable(int sizeBytes) {
+    return sizeBytes <= LocalObjects.MAX_PACKED_BYTES;
   }
 
   @Override
   public void putInBackground(String name, List<ByteBuffer> content) {
-    EncodedObject object = new EncodedObject(name, content, true);
-    if (object.getSizeBytes() <= LARGE_OBJECT_BYTES) {
-      putObject(object);
+    var object = new PutContent(List.of(new EncodedObject(name, content)), true);
+    if (object.computeSizeBytes() <= LARGE_OBJECT_BYTES) {
+      putObjects(object);
       return;
     }
     largePutPermits.acquireUninterruptibly();
     try {
-      putObject(object);
+      putObjects(object);
     } finally {
       largePutPermits.release();
     }
   }
 
-  private void putObject(EncodedObject object) {
-    int groupIndex = StorageCluster.computeGroupIndex(object.getName());
+  private void putObjects(PutContent content) {
+    List<EncodedObject> objects = content.objects();
+    int groupIndex = StorageCluster.computeGroupIndex(objects.getFirst().getName());
+    for (EncodedObject object : objects.subList(1, objects.size())) {
+      if (StorageCluster.computeGroupIndex(object.getName()) != groupIndex) {
+        throw new IllegalArgumentException(
+            "the names=%s of a batch are in several placement groups"
+                .formatted(content.listNames()));
+      }
+    }
     try {
       Placement placement = waitForPlacement(0);
-      while (!new ReplicatedPut(scheduler, cluster, health, object, placement, groupIndex)
+      while (!new ReplicatedPut(scheduler, cluster, health, content, placement, groupIndex)
           .writeCopies()) {
         placement = waitForPlacement(placement.getGenerationVersion());
       }
@@ -270,27 +304,13 @@ public final class ReplicatedObjectStore implements ObjectStore {
     return listedNodeIds;
   }
 
-  /**
-   * Chooses at random among this node's groups, which spreads the other copies over its peers. It
-   * prefers a group whose replicas are all healthy.
-   */
   @Override
   public int chooseLocalPlacementKey(String namespace) {
     Placement placement = cluster.getPlacement();
-    int[] localIndexes = cluster.getLocalGroupIndexes(placement);
-    int groupIndex = 0;
-    for (int attempt = 0; attempt < 8; attempt++) {
-      long random = scheduler.generateRandomLong();
-      groupIndex =
-          localIndexes.length == 0
-              ? Math.floorMod(random, Placement.GROUP_COUNT)
-              : localIndexes[Math.floorMod(random, localIndexes.length)];
-      if (placement.getGroup(groupIndex).getReplicaIds().stream()
-          .allMatch(nodeId -> health.getCondition(nodeId) == NodeHealth.Condition.HEALTHY)) {
-        break;
-      }
-    }
-    return Placement.computePlacementKey(namespace, groupIndex);
+    return Placement.computePlacementKey(
+        namespace,
+        groupChooser.chooseGroupIndex(
+            placement, cluster.getLocalGroupIndexes(placement), scheduler.getCurrentTimeMillis()));
   }
 
   @Override

@@ -45,7 +45,7 @@ final class ReplicatedPut {
   private final StorageCluster cluster;
   private final NodeHealth health;
   private final RetryBudget budget;
-  private final EncodedObject object;
+  private final PutContent content;
   private final Placement placement;
   private final PlacementGroup group;
   private final RpcMethod<WriteRequest, WriteResponse> writeMethod;
@@ -81,14 +81,14 @@ final class ReplicatedPut {
       Scheduler scheduler,
       StorageCluster cluster,
       NodeHealth health,
-      EncodedObject object,
+      PutContent content,
       Placement placement,
       int groupIndex) {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.health = health;
     budget = scheduler.getRetryBudget();
-    this.object = object;
+    this.content = content;
     this.placement = placement;
     group = placement.getGroup(groupIndex);
     writeMethod = StorageProtocol.WRITE.withWorkClass(scheduler.getWorkClass());
@@ -96,7 +96,7 @@ final class ReplicatedPut {
     quorumCount = replicaCount / 2 + 1;
     nominalDelayNanos =
         StorageProtocol.computeHedgeDelayNanos(
-            HEDGE_DELAY_NANOS, object.getSizeBytes(), writeMethod.workClass());
+            HEDGE_DELAY_NANOS, content.computeSizeBytes(), writeMethod.workClass());
     hedgeDelayNanos = health.getWriteDelay().scaleDelay(nominalDelayNanos);
     unusedMembers.addAll(group.replicas());
     unusedMembers.addAll(group.spares());
@@ -136,7 +136,7 @@ final class ReplicatedPut {
             isDiskFull ? ErrorCode.BACKPRESSURE : ErrorCode.TEMPORARILY_REFUSED,
             "Cannot store object %s: copyCount=%d is less than %d of replicaCount=%d; %s"
                 .formatted(
-                    object.getName(),
+                    String.join(", ", content.listNames()),
                     copyCount,
                     quorumCount,
                     replicaCount,
@@ -146,7 +146,7 @@ final class ReplicatedPut {
     }
     detachUploads(true);
     if (!durableMembers.containsAll(group.replicas())) {
-      durableMembers.forEach(member -> cluster.requestRepair(member.nodeId(), object.getName()));
+      durableMembers.forEach(member -> cluster.requestRepair(member.nodeId(), content.listNames()));
     }
     return true;
   }
@@ -301,7 +301,7 @@ final class ReplicatedPut {
     long uploadId = scheduler.generateRandomLong();
     sendNextChunk(
         upload,
-        object
+        content
             .createRequests(member.nodeId(), placement.getGenerationVersion(), uploadId, chunkBytes)
             .iterator());
     return upload;
@@ -373,6 +373,6 @@ final class ReplicatedPut {
 
   /** Returns the memory charged for an unfinished upload; the minimum bounds their number. */
   private int getRetainedBytes() {
-    return Math.max(object.getSizeBytes(), 64 << 10);
+    return Math.max(content.computeSizeBytes(), 64 << 10);
   }
 }

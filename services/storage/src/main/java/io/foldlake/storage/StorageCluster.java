@@ -182,13 +182,13 @@ final class StorageCluster {
     return new Empty();
   }
 
-  /** Asks a holder to restore the replicas of an object. Periodic repair covers a lost request. */
-  void requestRepair(String holderId, String name) {
+  /** Asks a holder to restore the replicas of objects. Periodic repair covers a lost request. */
+  void requestRepair(String holderId, List<String> names) {
     var _ =
         callNode(
             holderId,
             StorageProtocol.REPAIR_OBJECTS,
-            new StorageProtocol.Names(List.of(name)),
+            new StorageProtocol.Names(names),
             Duration.ofSeconds(5));
   }
 

@@ -67,7 +67,8 @@ final class StorageProtocol {
   }
 
   /**
-   * One chunk of an upload. The response to the last chunk means that the object is durable.
+   * One request of an upload, with the next chunk of each of its objects. The response to the last
+   * request means that all objects are durable.
    *
    * @param nodeId the intended receiver, since an address can pass to another node
    * @param isBackground see {@link ObjectStore#putInBackground}
@@ -76,12 +77,16 @@ final class StorageProtocol {
       String nodeId,
       long generationVersion,
       long uploadId,
+      List<Chunk> chunks,
+      boolean isBackground) {}
+
+  /** A range of the payload of an object whose content has {@code sizeBytes}. */
+  record Chunk(
       String name,
       int sizeBytes,
       int payloadOffset,
       List<ByteBuffer> payload,
-      ByteBuffer checksums,
-      boolean isBackground) {}
+      ByteBuffer checksums) {}
 
   /** With {@code isFenced}, the request's generation is superseded and the copy does not count. */
   record WriteResponse(boolean isFenced, boolean isBelowReserve) {}

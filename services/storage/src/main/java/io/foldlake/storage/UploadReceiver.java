@@ -3,12 +3,15 @@ package io.foldlake.storage;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.Chunk;
 import io.foldlake.storage.StorageProtocol.WriteRequest;
 import io.foldlake.storage.StorageProtocol.WriteResponse;
 import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -16,10 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Serves puts: it appends the chunks of each upload and publishes the object after the last one.
+ * Serves puts: it appends the chunks of each upload and publishes its objects after the last one.
  */
 final class UploadReceiver {
   private static final int MAX_CONCURRENT_WRITE_COUNT = 32;
@@ -41,17 +43,17 @@ final class UploadReceiver {
   /** By upload id. Guarded by itself. */
   private final Map<Long, Upload> uploads = new LinkedHashMap<>();
 
-  /** {@code writer} is guarded by {@code lock}, which orders a chunk and its duplicates. */
+  /** {@code writers} is guarded by {@code lock}, which orders a chunk and its duplicates. */
   private static final class Upload {
     final ReentrantLock lock = new ReentrantLock();
-    final String name;
+    final List<String> names = new ArrayList<>();
+    final List<ObjectWriter> writers = new ArrayList<>();
     volatile long lastActiveNanos;
-    @Nullable ObjectWriter writer;
     boolean isClosed;
     boolean isPublished;
 
-    Upload(String name) {
-      this.name = name;
+    Upload(List<Chunk> chunks) {
+      chunks.forEach(chunk -> names.add(chunk.name()));
     }
   }
 
@@ -73,21 +75,20 @@ final class UploadReceiver {
 
   WriteResponse handleWrite(WriteRequest request) {
     cluster.checkReceiver(request.nodeId());
-    if (request.sizeBytes() < 0 || request.sizeBytes() > ObjectStore.MAX_OBJECT_BYTES) {
-      throw new FoldlakeException(
-          ErrorCode.LIMIT_EXCEEDED, "invalid sizeBytes=" + request.sizeBytes());
-    }
-    if (!isFenced(request) && writeChunk(request)) {
-      storedCopyListener.accept(request.name());
+    int sizeBytes = computeSizeBytes(request.chunks());
+    if (!isFenced(request) && writeChunks(request, sizeBytes)) {
+      request.chunks().forEach(chunk -> storedCopyListener.accept(chunk.name()));
     }
     // Checked again after the publication: the listing that follows a later fence includes the
-    // object.
+    // objects.
     return new WriteResponse(isFenced(request), space.isBelowReserve());
   }
 
   Set<String> listUploadingNames() {
     synchronized (uploads) {
-      return uploads.values().stream().map(upload -> upload.name).collect(Collectors.toSet());
+      return uploads.values().stream()
+          .flatMap(upload -> upload.names.stream())
+          .collect(Collectors.toSet());
     }
   }
 
@@ -117,10 +118,13 @@ final class UploadReceiver {
     return request.generationVersion() < fence.getVersion();
   }
 
-  /** Returns whether the chunk completed the object. */
-  private boolean writeChunk(WriteRequest request) {
+  /** Returns whether the request completed its objects. */
+  private boolean writeChunks(WriteRequest request, int sizeBytes) {
     int chargedBytes =
-        Math.clamp(request.sizeBytes(), ObjectFormat.BLOCK_BYTES, ObjectFormat.CHUNK_BYTES);
+        Math.clamp(
+            sizeBytes,
+            ObjectFormat.BLOCK_BYTES,
+            request.chunks().size() == 1 ? ObjectFormat.CHUNK_BYTES : Integer.MAX_VALUE);
     try {
       if (queuedBytes.addAndGet(chargedBytes) > MAX_QUEUED_BYTES) {
         throw createRefusal("the disk is slow: queuedBytes exceeds " + MAX_QUEUED_BYTES);
@@ -128,7 +132,7 @@ final class UploadReceiver {
       Upload upload = findUpload(request);
       upload.lock.lock();
       try {
-        return appendChunk(request, upload);
+        return appendChunks(request, sizeBytes, upload);
       } finally {
         upload.lock.unlock();
       }
@@ -141,14 +145,14 @@ final class UploadReceiver {
     synchronized (uploads) {
       Upload upload = uploads.get(request.uploadId());
       if (upload == null) {
-        if (request.payloadOffset() != 0) {
+        if (request.chunks().getFirst().payloadOffset() != 0) {
           throw createRefusal("uploadId=" + request.uploadId() + " has ended");
         }
         if (uploads.size() >= MAX_UPLOAD_COUNT) {
           throw createRefusal(
               "the disk is slow: the upload count is at its limit of " + MAX_UPLOAD_COUNT);
         }
-        upload = new Upload(request.name());
+        upload = new Upload(request.chunks());
         uploads.put(request.uploadId(), upload);
       }
       upload.lastActiveNanos = scheduler.getNanoTime();
@@ -156,7 +160,7 @@ final class UploadReceiver {
     }
   }
 
-  private boolean appendChunk(WriteRequest request, Upload upload) {
+  private boolean appendChunks(WriteRequest request, int sizeBytes, Upload upload) {
     if (upload.isPublished) {
       return true;
     }
@@ -166,25 +170,23 @@ final class UploadReceiver {
     boolean expectsNextChunk = false;
     writePermits.acquireUninterruptibly();
     try {
-      if (upload.writer == null) {
-        space.checkSpace(request.sizeBytes());
-        upload.writer = objects.createWriter(request.name(), request.sizeBytes());
-        if (request.isBackground()) {
-          upload.writer.moveToBackground(backgroundSyncPermits);
+      if (upload.writers.isEmpty()) {
+        space.checkSpace(sizeBytes);
+        for (Chunk chunk : request.chunks()) {
+          upload.writers.add(objects.createWriter(chunk.name(), chunk.sizeBytes()));
+          if (request.isBackground()) {
+            upload.writers.getLast().moveToBackground(backgroundSyncPermits);
+          }
         }
       }
-      ObjectWriter writer = upload.writer;
-      if (request.payloadOffset() > writer.getWrittenPayloadBytes()) {
-        throw createRefusal(
-            "payloadOffset=%d, expected %d"
-                .formatted(request.payloadOffset(), writer.getWrittenPayloadBytes()));
+      boolean isComplete = true;
+      for (int index = 0; index < upload.writers.size(); index++) {
+        ObjectWriter writer = upload.writers.get(index);
+        appendChunk(request.chunks().get(index), writer);
+        isComplete &= writer.isComplete();
       }
-      // A smaller offset belongs to a duplicate of a chunk that was written.
-      if (request.payloadOffset() == writer.getWrittenPayloadBytes()) {
-        writer.appendPayload(request.payload(), request.checksums());
-      }
-      if (writer.isComplete()) {
-        objects.publishObject(writer);
+      if (isComplete) {
+        objects.publishObjects(upload.writers);
         upload.isPublished = true;
       } else {
         expectsNextChunk = true;
@@ -192,7 +194,7 @@ final class UploadReceiver {
       }
       return upload.isPublished;
     } catch (IOException e) {
-      space.checkSpace(request.sizeBytes());
+      space.checkSpace(sizeBytes);
       throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "the write failed: " + e, e);
     } finally {
       writePermits.release();
@@ -202,14 +204,37 @@ final class UploadReceiver {
     }
   }
 
+  private static void appendChunk(Chunk chunk, ObjectWriter writer) throws IOException {
+    if (chunk.payloadOffset() > writer.getWrittenPayloadBytes()) {
+      throw createRefusal(
+          "payloadOffset=%d, expected %d"
+              .formatted(chunk.payloadOffset(), writer.getWrittenPayloadBytes()));
+    }
+    // A smaller offset belongs to a duplicate of a chunk that was written.
+    if (chunk.payloadOffset() == writer.getWrittenPayloadBytes()) {
+      writer.appendPayload(chunk.payload(), chunk.checksums());
+    }
+  }
+
+  /** Returns the total size of the objects of {@code chunks}. */
+  private static int computeSizeBytes(List<Chunk> chunks) {
+    int totalBytes = 0;
+    for (Chunk chunk : chunks) {
+      if (chunk.sizeBytes() < 0 || chunk.sizeBytes() > ObjectStore.MAX_OBJECT_BYTES - totalBytes) {
+        throw new FoldlakeException(
+            ErrorCode.LIMIT_EXCEEDED, "invalid sizeBytes=" + chunk.sizeBytes());
+      }
+      totalBytes += chunk.sizeBytes();
+    }
+    return totalBytes;
+  }
+
   private void closeUpload(long uploadId, Upload upload) {
     upload.isClosed = true;
     synchronized (uploads) {
       uploads.remove(uploadId, upload);
     }
-    if (upload.writer != null) {
-      upload.writer.close();
-    }
+    upload.writers.forEach(ObjectWriter::close);
   }
 
   private static FoldlakeException createRefusal(String detail) {

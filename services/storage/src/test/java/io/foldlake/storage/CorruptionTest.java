@@ -157,13 +157,13 @@ class CorruptionTest {
   }
 
   private byte[] encodeFile(String name, int sizeBytes) throws IOException {
-    var request =
+    var chunk =
         new EncodedObject(name, List.of(createContent(name, sizeBytes)))
-            .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
+            .createChunks(ObjectFormat.CHUNK_BYTES)
             .getFirst();
     try (var writer =
         new ObjectFileWriter(new LocalDisk(directory), BUFFERS, "encoded", name, sizeBytes)) {
-      writer.appendPayload(request.payload(), request.checksums());
+      writer.appendPayload(chunk.payload(), chunk.checksums());
       return Files.readAllBytes(directory.resolve("encoded"));
     }
   }

@@ -145,7 +145,15 @@ class HedgedPutTest {
     uploadNodeIds.clear();
     long startNanos = nowNanos;
     var object = new EncodedObject("t/0/object", List.of(ByteBuffer.allocate(1000)));
-    assertThat(new ReplicatedPut(scheduler, cluster, health, object, placement, 0).writeCopies())
+    assertThat(
+            new ReplicatedPut(
+                    scheduler,
+                    cluster,
+                    health,
+                    new PutContent(List.of(object), false),
+                    placement,
+                    0)
+                .writeCopies())
         .isTrue();
     return (nowNanos - startNanos) / 1_000_000;
   }

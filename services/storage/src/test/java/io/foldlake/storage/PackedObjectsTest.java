@@ -422,11 +422,11 @@ class PackedObjectsTest {
   }
 
   private static void appendContent(ObjectWriter writer) throws IOException {
-    var request =
+    var chunk =
         new EncodedObject(writer.getName(), List.of(createContent(writer.getName(), SIZE_BYTES)))
-            .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
+            .createChunks(ObjectFormat.CHUNK_BYTES)
             .getFirst();
-    writer.appendPayload(request.payload(), request.checksums());
+    writer.appendPayload(chunk.payload(), chunk.checksums());
   }
 
   private void assertObjects(List<String> names) throws IOException {

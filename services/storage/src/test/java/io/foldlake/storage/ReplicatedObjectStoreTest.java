@@ -271,7 +271,7 @@ class ReplicatedObjectStoreTest {
               writer.scheduler,
               writer.storage.getCluster(),
               health,
-              new EncodedObject(NAME, CONTENT),
+              new PutContent(List.of(new EncodedObject(NAME, CONTENT)), false),
               placement,
               0)
           .writeCopies();

@@ -136,7 +136,8 @@ class StorageProtocolTest {
             disk,
             new LocalObjects.Listeners(() -> {}, () -> {}, reportedNames::add));
     try (ObjectWriter writer = objects.createWriter(NAME, CONTENT.remaining())) {
-      for (WriteRequest chunk : createChunks("n0", CONTENT)) {
+      for (WriteRequest request : createChunks("n0", CONTENT)) {
+        StorageProtocol.Chunk chunk = request.chunks().getFirst();
         writer.appendPayload(chunk.payload(), chunk.checksums());
       }
       disk.failsDirectorySyncs = true;
@@ -148,7 +149,7 @@ class StorageProtocolTest {
 
   private static List<WriteRequest> createChunks(String nodeId, ByteBuffer content) {
     int blockCount = Math.ceilDiv(ObjectFormat.countBlocks(content.remaining()), 3);
-    return new EncodedObject(NAME, List.of(content))
+    return new PutContent(List.of(new EncodedObject(NAME, List.of(content))), false)
         .createRequests(nodeId, 1, 42, blockCount * ObjectFormat.BLOCK_PAYLOAD_BYTES);
   }
 

@@ -138,26 +138,25 @@ public final class SliceWriter {
     List<ChangeBatch> batches =
         isResident ? List.of(concatenateBatches(pendingBatches)) : pendingBatches;
     EncodedFile encoded = DataFileWriter.writeFile(schema, batches, versionIndex);
-    TableObjects.Upload upload =
+    ObjectRef file =
         store
             .getObjects()
-            .startUpload(
+            .enqueueUpload(
                 ObjectRef.Kind.DATA,
                 pendingSlices.getFirst().segment.bucket,
                 pendingSlices.getLast().segment.bucket,
                 epoch,
                 encoded.content(),
-                uploads.isBackground());
-    List<Slice> slices = describeSlices(upload.file(), batches);
+                uploads);
+    List<Slice> slices = describeSlices(file, batches);
     if (isResident) {
-      store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst(), slices));
+      store.cacheResidentFile(file, new ResidentFile(schema, batches.getFirst(), slices));
     } else {
-      store.cacheWrittenFile(upload.file(), encoded);
+      store.cacheWrittenFile(file, encoded);
     }
     pendingSlices.clear();
     pendingRanges.clear();
     pendingBytes = 0;
-    uploads.addUpload(upload);
   }
 
   private List<Slice> describeSlices(ObjectRef file, List<ChangeBatch> batches) {

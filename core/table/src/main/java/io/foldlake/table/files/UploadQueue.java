@@ -1,15 +1,22 @@
 package io.foldlake.table.files;
 
 import io.foldlake.table.metadata.ObjectRef;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 
-/** Writes that run while their caller goes on, with a bound on their bytes. Not thread-safe. */
+/**
+ * The writes of one table's objects, with a bound on their bytes. A large object is written while
+ * the caller goes on. Small ones are deferred until the caller waits, and share a put for each
+ * placement key. Not thread-safe.
+ */
 public final class UploadQueue {
   private static final long MAX_PENDING_BYTES = 16 << 20;
 
-  private final ArrayDeque<TableObjects.Upload> uploads = new ArrayDeque<>();
+  private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
   private final boolean isBackground;
   private long pendingBytes;
+  private boolean isTaken;
 
   /** Creates a queue of writes that a commit waits for. */
   public UploadQueue() {
@@ -25,29 +32,91 @@ public final class UploadQueue {
     return new UploadQueue(true);
   }
 
-  boolean isBackground() {
-    return isBackground;
-  }
-
-  /** Adds {@code upload}, and waits for the oldest uploads while too many bytes are pending. */
-  public ObjectRef addUpload(TableObjects.Upload upload) {
-    uploads.add(upload);
-    pendingBytes += upload.file().sizeBytes();
-    while (pendingBytes > MAX_PENDING_BYTES) {
-      // A failed upload stays in the queue, so that awaitUploads fails too.
-      uploads.element().awaitDurability();
-      pendingBytes -= uploads.remove().file().sizeBytes();
+  /** Returns the placement key of the latest deferred put, or -1 if there is none. */
+  int findDeferredPlacementKey() {
+    for (Upload upload : uploads.reversed()) {
+      if (upload.isDeferred()) {
+        return upload.getPlacementKey();
+      }
     }
-    return upload.file();
+    return -1;
   }
 
-  /** Adds the pending uploads of {@code other}. */
-  public void addUploads(UploadQueue other) {
-    other.uploads.forEach(this::addUpload);
+  void addObject(TableObjects objects, ObjectRef file, List<ByteBuffer> content) {
+    var upload = new Upload(objects, file, content, isBackground);
+    if (!objects.store().isBatchable(file.sizeBytes())) {
+      upload.startPut();
+    }
+    addUpload(upload);
+    limitPendingBytes();
+  }
+
+  /**
+   * Moves the pending uploads of {@code source} to this queue. {@code source} cannot be used
+   * afterwards.
+   */
+  public void takeUploads(UploadQueue source) {
+    source.checkNotTaken();
+    source.isTaken = true;
+    while (!source.uploads.isEmpty()) {
+      addUpload(source.uploads.remove());
+    }
+    limitPendingBytes();
+  }
+
+  /** Starts the deferred puts, so that they overlap with the caller's next work. */
+  public void startUploads() {
+    uploads.forEach(Upload::startPut);
   }
 
   /** Returns when every object is durable, or throws the failure of a write. */
   public void awaitUploads() {
-    uploads.forEach(TableObjects.Upload::awaitDurability);
+    checkNotTaken();
+    Upload lastDeferred = null;
+    for (Upload upload : uploads) {
+      if (upload.isDeferred()) {
+        if (lastDeferred != null) {
+          lastDeferred.startPut();
+        }
+        lastDeferred = upload;
+      }
+    }
+    if (lastDeferred != null) {
+      lastDeferred.awaitDurability();
+    }
+    while (!uploads.isEmpty()) {
+      awaitOldestUpload();
+    }
+  }
+
+  private void checkNotTaken() {
+    if (isTaken) {
+      throw new IllegalStateException(
+          "another queue has taken the uploads and reports their outcome");
+    }
+  }
+
+  private void addUpload(Upload upload) {
+    checkNotTaken();
+    pendingBytes += upload.getSizeBytes();
+    for (Upload pending : uploads.reversed()) {
+      if (pending.tryMergeUpload(upload)) {
+        return;
+      }
+    }
+    uploads.add(upload);
+  }
+
+  private void limitPendingBytes() {
+    while (pendingBytes > MAX_PENDING_BYTES) {
+      startUploads();
+      awaitOldestUpload();
+    }
+  }
+
+  private void awaitOldestUpload() {
+    // A failed upload stays in the queue, so that every later wait fails too.
+    uploads.element().awaitDurability();
+    pendingBytes -= uploads.remove().getSizeBytes();
   }
 }

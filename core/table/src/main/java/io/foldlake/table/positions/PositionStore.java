@@ -73,9 +73,13 @@ public final class PositionStore {
     ByteBuffer content = ByteBuffer.allocate(offsets[lists.size()]);
     lists.forEach(positions -> PositionCodec.encodePositions(positions, content));
     ObjectRef file =
-        uploads.addUpload(
-            objects.startUpload(
-                ObjectRef.Kind.POSITIONS, firstBucket, lastBucket, epoch, List.of(content.flip())));
+        objects.enqueueUpload(
+            ObjectRef.Kind.POSITIONS,
+            firstBucket,
+            lastBucket,
+            epoch,
+            List.of(content.flip()),
+            uploads);
     List<PositionList> references = new ArrayList<>();
     for (int index = 0; index < lists.size(); index++) {
       references.add(new PositionList(file, offsets[index], offsets[index + 1] - offsets[index]));

@@ -66,8 +66,8 @@ public final class BucketAssembler {
     for (Compaction compaction : compactions) {
       installCompaction(compaction);
     }
+    chunks.forEach(chunk -> uploads.takeUploads(chunk.uploads()));
     storePositions();
-    chunks.forEach(chunk -> chunk.uploads().awaitUploads());
     uploads.awaitUploads();
     List<BucketState> states = new ArrayList<>();
     drafts.forEach((bucket, draft) ->

@@ -222,15 +222,15 @@ final class ChangelogPart {
       int firstBucket = keys.buckets()[fileFromKey];
       int lastBucket = keys.buckets()[nextKey - 1];
       ObjectRef file =
-          uploads.addUpload(
-              store
-                  .getObjects()
-                  .startUpload(
-                      ObjectRef.Kind.CHANGELOG,
-                      firstBucket,
-                      lastBucket,
-                      epoch,
-                      writer.finishFile()));
+          store
+              .getObjects()
+              .enqueueUpload(
+                  ObjectRef.Kind.CHANGELOG,
+                  firstBucket,
+                  lastBucket,
+                  epoch,
+                  writer.finishFile(),
+                  uploads);
       files.add(ChangelogFile.of(file, writer.getBuckets(), changeCount));
       writer = new ChangelogWriter(schema, snapshotId);
     }

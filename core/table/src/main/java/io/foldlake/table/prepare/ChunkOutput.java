@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * What one chunk adds to a snapshot.
  *
- * @param uploads the writes of its files, which may still be running
+ * @param uploads the writes of its files, which may be deferred or running
  */
 public record ChunkOutput(
     List<BucketChange> buckets, List<ChangelogFile> changelogFiles, UploadQueue uploads) {

@@ -92,7 +92,7 @@ public final class ChunkPreparer {
   }
 
   /**
-   * Starts the writes of the chunk's data and changelog files. Throws {@link
+   * Enqueues the writes of the chunk's data and changelog files. Throws {@link
    * CommitRefusedException}.
    */
   public ChunkOutput prepareChunk(long snapshotId, Map<Integer, WriteMode> writeModes) {
@@ -258,7 +258,7 @@ public final class ChunkPreparer {
     List<ChangelogFile> files = new ArrayList<>();
     for (ChangelogPart part : parts) {
       files.addAll(part.getFiles());
-      uploads.addUploads(part.getUploads());
+      uploads.takeUploads(part.getUploads());
     }
     return files;
   }

@@ -53,6 +53,7 @@ public final class LastWriteEarlyChunk implements EarlyChunk {
       SortedChanges incoming) {
     UploadQueue uploads = new UploadQueue();
     StoredRows newRows = StoredRows.writeRows(store, definition, epoch, incoming, 1, uploads);
+    uploads.startUploads();
     LastWriteEarlyChunk chunk = new LastWriteEarlyChunk(store, definition, newRows, states);
     BitSet allKeys = new BitSet();
     allKeys.set(0, incoming.keys().getKeyCount());

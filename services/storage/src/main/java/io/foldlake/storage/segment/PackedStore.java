@@ -35,6 +35,12 @@ public final class PackedStore {
   /** The same limit for other work, which therefore rarely waits for a checkpoint. */
   static final int MAX_CHANGE_COUNT = 3 * FLUSH_CHANGE_COUNT;
 
+  /**
+   * Long-lived records of at most this size share the segment and the sync of their put's other
+   * records. Copying them out later costs less than a second sync. See journal/batched-puts.md.
+   */
+  public static final int MAX_MIXED_BYTES = 128 << 10;
+
   private static final int MOVE_BATCH_BYTES = 1 << 20;
   private static final long MAX_RECLAIM_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -141,7 +147,7 @@ public final class PackedStore {
 
   /** Stores bodies durably by name, replacing earlier ones. After a failure, each may exist. */
   public void putBodies(Map<String, List<ByteBuffer>> bodies) throws IOException {
-    putBodies(bodies, (_, _) -> true);
+    putBodies(bodies, MAX_MIXED_BYTES, (_, _) -> true);
   }
 
   /** Deletes bodies, durably unless the disk refuses writes. Unknown names are ignored. */
@@ -219,26 +225,38 @@ public final class PackedStore {
   }
 
   private void putBodies(
-      Map<String, List<ByteBuffer>> bodies, BiPredicate<String, @Nullable Location> isReplaceable)
+      Map<String, List<ByteBuffer>> bodies,
+      int maxMixedBytes,
+      BiPredicate<String, @Nullable Location> isReplaceable)
       throws IOException {
     limitIndexChanges();
     updateNames(
         bodies.keySet(),
         currentLog -> {
-          Map<SegmentWriter, List<Append>> appendsByWriter = new LinkedHashMap<>();
+          List<Append> shortLived = new ArrayList<>();
+          List<Append> longLived = new ArrayList<>();
+          long longLivedBytes = 0;
           for (var entry : bodies.entrySet()) {
             String name = entry.getKey();
             Location location = findLocation(name);
-            if (isReplaceable.test(name, location)) {
-              appendsByWriter
-                  .computeIfAbsent(
-                      currentLog.getWriter(isElastic(), owner.isLongLived(name)),
-                      _ -> new ArrayList<>())
-                  .add(new Append(name, location, entry.getValue()));
+            if (!isReplaceable.test(name, location)) {
+              continue;
+            }
+            var append = new Append(name, location, entry.getValue());
+            if (owner.isLongLived(name)) {
+              longLived.add(append);
+              longLivedBytes += append.computeRecordBytes();
+            } else {
+              shortLived.add(append);
             }
           }
-          for (var entry : appendsByWriter.entrySet()) {
-            entry.getKey().appendRecords(entry.getValue());
+          if (!shortLived.isEmpty() && longLivedBytes <= maxMixedBytes) {
+            shortLived.addAll(longLived);
+          } else if (!longLived.isEmpty()) {
+            currentLog.getWriter(isElastic(), true).appendRecords(longLived);
+          }
+          if (!shortLived.isEmpty()) {
+            currentLog.getWriter(isElastic(), false).appendRecords(shortLived);
           }
         });
   }
@@ -304,7 +322,7 @@ public final class PackedStore {
   /** Skips the bodies that were deleted or replaced since they were read. */
   private void moveBodies(Map<String, List<ByteBuffer>> bodies, long segmentId) throws IOException {
     try {
-      putBodies(bodies, (_, location) -> location != null && location.segmentId() == segmentId);
+      putBodies(bodies, 0, (_, location) -> location != null && location.segmentId() == segmentId);
     } finally {
       bodies.keySet().forEach(owner::handleMovedBody);
     }

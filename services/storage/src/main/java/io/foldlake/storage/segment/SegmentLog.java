@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A catalog and the writers of its open segments. Records of different lifetimes share no segment,
- * so that segments become empty without copying. Elastic work has writers of its own, so that no
+ * A catalog and the writers of its open segments. Long-lived records have writers of their own, so
+ * that segments become empty without copying. Elastic work has writers of its own, so that no
  * commit waits for a task of low priority. Thread-safe.
  */
 final class SegmentLog {

@@ -273,8 +273,6 @@ final class SimulatedNode {
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, method, arguments) ->
-                cluster
-                    .getInterceptor()
-                    .interceptCall(new CallInterceptor.Call(this, target, method, arguments))));
+                cluster.getInterceptor().dispatchCall(this, target, method, arguments)));
   }
 }
