@@ -1,4 +1,4 @@
-# WRONG-24: some comparisons still rounded a string (partly open)
+# WRONG-24: some comparisons still rounded a string
 
 An independent test of SQL matched the integer 2 with `'1.5' IN (SELECT ...)`, `'1.5' = ANY(zones)`, `'1.5' IN zones` and
 `quantity::UINTEGER = '1.5'`, and 04:30 with `'04:30:00.0000004'`.
@@ -76,7 +76,7 @@ An independent test of that fix found these.
 
 A new seeded test also found a subquery with an equality rounded when `GROUP BY` repeated it. Its two copies now share their predicates.
 
-## Still open
+## What that left open
 
 A join with `USING` or `NATURAL` has no expression to extend, and its cast has no location in the plan. The attempt, on plain DuckDB, gave both sides a further
 join column that tells whether the string is rounded. The rows matched correctly, but that column showed in `#2`, in `COLUMNS('.*')` and, when added by a subquery, in a reference to the whole row.
@@ -89,9 +89,18 @@ A search in a list, as in `trim(code) IN zones`, is a function call and not an e
 `json_serialize_plan` returns an empty text, so its casts are unknown. Ignoring the flags above did not help there.
 An independent test found that the rewrite is dropped if the `ORDER BY` of a set operation repeats an equality; no fix was attempted.
 
+## The refusal that replaced it
+
+0.2.0 refuses an implicit cast of a string column or expression, as PostgreSQL does. `StringEqualities`, `RoundingPredicates` and `FractionalDigits` are gone, and no added cast shows in a column's name.
+`PlanGuard` reads the bound plan of every statement, where all forms are the same cast, and refuses a plan that it cannot read. It also refuses a compared constant that `ComparedStrings` left rounded.
+
+| Difficulty | Rejected | Chosen |
+|---|---|---|
+| A plan does not mark explicit casts | Their locations: an alias overwrites them, and `USING` has none | If the plan has a string cast, a second one with each explicit cast routed through `VARIANT` |
+| Long and deep plans | A limit on tokens | A streaming reader, shortened lists of constants, and a second attempt with three times the memory. The binder folds `repeat('x', 10000000)`, whose JSON alone exceeded 64 MiB |
+| `BIT` and `BIGNUM` constants have no JSON | | Typed nulls in the probe. Constants that the binder computes are refused |
+| `SUMMARIZE` casts counts to strings and back | | Those casts have no location, and are exempt |
+
 ## Tests
 
-In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
-For the regressions: `keepsTheStringThatNullifReturns`, `takesTheScaleOnlyFromStringsThatReachTheComparison` and `keepsTheNamesOfColumnsThatCompareStrings`. The planning time has no test.
-For string columns: `keepsDigitsOfStringColumnsInEveryKindOfEquality`, `comparesRandomStringsWithNumbersLikeBigDecimal`, `SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber`
-and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has six that are expected to fail.
+`ImplicitCastsTest`, and the `keepsDigits` tests of `SqlEngineTest`.

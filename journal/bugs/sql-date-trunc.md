@@ -33,6 +33,7 @@ A call that is spelled with DuckDB's catalog, as `system.main.date_trunc`, bypas
 
 Two cases remain, with expected-failure tests. Removing `system.main.` from a call would change the column names that are derived from its text, also in subqueries.
 Omitting the macros for `date_trunc(*COLUMNS(...))` would replace a refusal with wrong rows. Neither was implemented.
+Since 0.2.0, `DefectGuard` refuses the first, and DuckDB 2.0.1 unpacks columns into a macro.
 
 ## Cost
 

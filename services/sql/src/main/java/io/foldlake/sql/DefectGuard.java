@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Refuses the constructs for which DuckDB returns wrong rows under every setting. DefectGuardTest
- * fails for a construct once the bundled DuckDB evaluates it correctly.
+ * Refuses the constructs for which DuckDB returns wrong rows under every usable setting.
+ * DefectGuardTest fails for a construct once the bundled DuckDB evaluates it correctly.
  */
 final class DefectGuard {
   /** A statement has the defect if each of {@code conditions} holds for a node of its tree. */
@@ -52,7 +52,25 @@ final class DefectGuard {
           new Defect(
               "COLUMNS with a lambda over a FULL JOIN with USING or NATURAL",
               "list the columns, or move the join to a subquery",
-              List.of(DefectGuard::filtersColumnsOfFullJoin)));
+              List.of(DefectGuard::filtersColumnsOfFullJoin)),
+          new Defect(
+              "random() in several operands of AND or OR",
+              "use one call",
+              List.of(node ->
+                  hasClass(node, "CONJUNCTION")
+                      && node.path("children")
+                              .valueStream()
+                              .filter(child -> containsCall(child, "random"))
+                              .count()
+                          > 1)),
+          new Defect(
+              "random() in a WHERE clause over unnest in a select list",
+              "move unnest to the FROM clause",
+              List.of(DefectGuard::samplesUnnestedRows)),
+          new Defect(
+              "strptime with a list of formats of which only some have a time zone",
+              "use coalesce of a try_strptime for each format",
+              List.of(DefectGuard::mixesZonedFormats)));
 
   private DefectGuard() {}
 
@@ -88,6 +106,26 @@ final class DefectGuard {
 
   private static boolean isCallOf(JsonNode node, String... functionNames) {
     return List.of(functionNames).contains(getFunctionName(node));
+  }
+
+  private static boolean containsCall(JsonNode tree, String functionName) {
+    return containsNode(tree, node -> isCallOf(node, functionName));
+  }
+
+  private static boolean samplesUnnestedRows(JsonNode select) {
+    return containsCall(select.path("where_clause"), "random")
+        && containsNode(
+            select.path("from_table"), node -> containsCall(node.path("select_list"), "unnest"));
+  }
+
+  private static boolean mixesZonedFormats(JsonNode node) {
+    return isCallOf(node, "strptime", "try_strptime")
+        && node.at("/arguments/1").findValuesAsText("text").stream()
+                .filter(format -> format.contains("%"))
+                .map(format -> SyntaxTrees.foldCase(format).contains("%z"))
+                .distinct()
+                .count()
+            > 1;
   }
 
   private static boolean bypassesMacro(JsonNode node) {

@@ -32,6 +32,7 @@ final class OptimizerSettings {
           "limit_pushdown",
           "reorder_filter",
           "top_n",
+          "unnest_rewriter",
           "unused_columns");
 
   private static final Set<String> EQUALITIES =

@@ -37,6 +37,9 @@ class DefectGuardTest {
           SELECT sum(v) FROM (SELECT %s AS v FROM (SELECT range AS g, 0 AS v, NULL AS k FROM range(200000) UNION ALL SELECT range, 1, 1 FROM range(200000) UNION ALL SELECT range, 0, NULL FROM range(200000)) GROUP BY g) | arg_min_nulls_last(v, k) | first(v ORDER BY k NULLS LAST) | 200000
           WITH RECURSIVE r(n) AS (SELECT 9 UNION ALL (FROM (SELECT n - 1 AS m FROM r WHERE n > 6 UNION ALL SELECT n - 1 FROM r WHERE n > 6) %s)) SELECT count(*) FROM r | LIMIT 1 | QUALIFY row_number() OVER (ORDER BY m) <= 1 | 4
           SELECT %s FROM (SELECT 1 AS k, 5 AS v) a FULL JOIN (SELECT 1 AS k) b USING (k) | COLUMNS(lambda name: name IN ('k', 'v')) | k, v | 1
+          SELECT count(*) < 10000 FROM range(100000) WHERE %s | random() < 0.2 AND random() < 0.2 | random() < 0.04 | true
+          SELECT count(*) BETWEEN 1 AND 999 FROM %s WHERE random() < 0.5 | (SELECT unnest(range(1000 + range)) FROM range(1)) | range(1) t(n), unnest(range(1000 + n)) | true
+          SET TimeZone = 'UTC'; SELECT max(hour(%s)) FROM unnest(['09+0300', '09']) t(s) | strptime(s, ['%H%z', '%H']) | coalesce(try_strptime(s, '%H%z'), try_strptime(s, '%H')) | 9
           SET TimeZone = 'Asia/Tokyo'; SELECT TIMESTAMPTZ '2027-01-01' IN (SELECT DATE '2027-01-01'%s) | "" | ::TIMESTAMPTZ | true
           """)
   void refusesWhatDuckDbGetsWrongAndRunsTheRemedy(

@@ -38,7 +38,10 @@ final class SqlQueryGenerator {
   /** Returns a query whose rows are compared without their order. */
   Sql generateQuery() {
     Size size = pickItem(Size.SMALL, Size.MEDIUM, Size.MEDIUM, Size.MEDIUM, Size.LARGE);
-    Sql relation = generateRelation(size, 1 + random.nextInt(size == Size.LARGE ? 2 : 3));
+    Sql relation =
+        random.nextInt(4) == 0
+            ? generateIdiom(size)
+            : generateRelation(size, 1 + random.nextInt(size == Size.LARGE ? 2 : 3));
     String checksum =
         "sum((coalesce(id, -1) * 31 + coalesce(k, -2) * 17 + coalesce(low, -3) * 13 + coalesce(high, -4) * 11"
             + " + coalesce(kind, -5) * 7 + coalesce(length(label), -6) * 5 + coalesce(amount, -7) * 3) % 1009)";
@@ -51,6 +54,18 @@ final class SqlQueryGenerator {
     };
   }
 
+  /**
+   * Returns a deduplication or a search for unmatched rows, for which optimizers have own rules.
+   */
+  private Sql generateIdiom(Size size) {
+    Sql table = generateRelation(size, 0);
+    return formatSql(
+        "(%s)",
+        size == Size.LARGE
+            ? generateQualify(table)
+            : generateUnmatchedRows(table, generateRelation(size, 1), size));
+  }
+
   private Sql generateRelation(Size size, int depth) {
     if (depth == 0) {
       return formatSql("%s", pickTable(size));
@@ -59,11 +74,12 @@ final class SqlQueryGenerator {
     int otherDepth = random.nextInt(depth);
     return formatSql(
         "(%s)",
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
           case 0 -> formatSql("SELECT * FROM %s x WHERE %s", input, generatePredicate("x"));
           case 1, 2, 3 -> generateJoin(input, generateRelation(size, otherDepth), size);
           case 4 -> generateWindow(input);
-          case 5 -> generateQualify(input);
+          case 5, 11 -> generateQualify(input);
+          case 12 -> generateUnnest(input);
           case 6 -> generateAggregate(input);
           case 7, 8 -> generateSubquery(input, size, otherDepth);
           case 9 -> generateSetOperation(input, generateRelation(size, otherDepth));
@@ -135,12 +151,10 @@ final class SqlQueryGenerator {
 
   private Sql generateJoin(Sql left, Sql right, Size size) {
     String type = pickItem("INNER", "LEFT", "RIGHT", "FULL", "SEMI", "SEMI", "ANTI", "UNMATCHED");
-    String condition = generateCondition(size);
     if (type.equals("UNMATCHED")) {
-      return formatSql(
-          "SELECT x.* FROM %s x LEFT JOIN %s y ON %s%s WHERE y.%s IS NULL",
-          left, right, condition, pickItem("", " AND y.amount IS NULL"), pickItem("k", "k", "id"));
+      return generateUnmatchedRows(left, right, size);
     }
+    String condition = generateCondition(size);
     if (type.equals("SEMI") || type.equals("ANTI")) {
       return formatDialects(
           "SELECT * FROM %1$s x %4$s JOIN %2$s y ON %3$s",
@@ -165,6 +179,16 @@ final class SqlQueryGenerator {
             + " LEFT JOIN t_empty x ON false WHERE %5$s AND NOT EXISTS (SELECT 1 FROM %1$s x WHERE %3$s)";
     return formatDialects(
         join, type.equals("FULL") ? fullJoin : join, left, right, condition, columns, filter, type);
+  }
+
+  private Sql generateUnmatchedRows(Sql left, Sql right, Size size) {
+    return formatSql(
+        "SELECT x.* FROM %s x LEFT JOIN %s y ON %s%s WHERE y.%s IS NULL",
+        left,
+        right,
+        generateCondition(size),
+        pickItem("", " AND y.amount IS NULL"),
+        pickItem("k", "k", "id"));
   }
 
   private Sql generateWindow(Sql input) {
@@ -203,7 +227,8 @@ final class SqlQueryGenerator {
   }
 
   /**
-   * Selects only the window's keys if its order has ties, so that any tied row gives one result.
+   * Selects only functions of the window's keys if its order has ties, so that any tied row gives
+   * one result.
    */
   private Sql generateQualify(Sql input) {
     boolean hasTies = random.nextBoolean();
@@ -211,14 +236,33 @@ final class SqlQueryGenerator {
         "SELECT %1$s FROM %2$s x QUALIFY %3$s %4$s",
         "SELECT %1$s FROM (SELECT *, %3$s AS row_rank FROM %2$s x) x WHERE row_rank %4$s",
         hasTies
-            ? "k AS id, k, k AS low, k + 1 AS high, k % 9 AS kind, CAST('a' AS VARCHAR) AS label, amount"
+            ? "k AS id, k, k AS low, k + 1 AS high, kind, CAST('a' AS VARCHAR) AS label, kind AS amount"
             : ALL_COLUMNS,
-        input,
+        hasTies
+            ? formatSql(
+                "(SELECT k, coalesce(amount, 4) %% 9 AS kind, amount AS sort_key FROM %s x)", input)
+            : input,
         "%s OVER (PARTITION BY k ORDER BY %s)"
             .formatted(
                 pickItem("row_number()", "row_number()", "row_number()", "rank()"),
-                hasTies ? "amount" + pickDirection() : generateTotalOrder()),
+                hasTies ? "sort_key" + pickDirection() : generateTotalOrder()),
         pickItem("= 1", "= 1", "= 1", "<= 2", "> 1"));
+  }
+
+  private Sql generateUnnest(Sql input) {
+    return formatSql(
+        "SELECT %s, %s AS amount FROM %s x %s",
+        LEADING_COLUMNS,
+        pickItem("z.item", "coalesce(z.item, x.kind)"),
+        input,
+        pickItem(
+                ", unnest(%s) z(item)",
+                ", unnest(%s) z(item) WHERE z.item <> x.kind",
+                "LEFT JOIN unnest(%s) z(item) ON true")
+            .formatted(
+                pickItem(
+                    "ARRAY[x.amount, x.kind]",
+                    "CASE WHEN x.kind > 3 THEN ARRAY[x.amount, 1] END")));
   }
 
   private Sql generateAggregate(Sql input) {

@@ -1,0 +1,68 @@
+# An allow-list of DuckDB's optimizer rules and join algorithms
+
+## Problem
+
+Three ordinary queries returned wrong rows: `row_number() = 1` with nulls (WRONG-26, `top_n_window_elimination`), a `LEFT JOIN` with `IS NULL`
+(WRONG-27, `outer_join_simplification`) and a `SEMI JOIN` on two inequalities (WRONG-28, the IEJoin). Our tests took their expected values from DuckDB.
+
+## Options
+
+| Option | Result |
+|---|---|
+| DuckDB 2.0.1 alone | Fixes only WRONG-27 |
+| Disabling the known rules | DuckDB's main branch has over ten further rules, which an upgrade would enable unseen |
+| No optimizer | Not tried: filters, projections and key lookups depend on it |
+| No range joins | A join of 1,000,000 rows with 2,000 ranges takes about 2.5 s as a nested loop, against 0.25 s |
+| **15 of 47 rules, and range joins only for allowed shapes** | Chosen: `OptimizerSettings` |
+
+To choose, we ran about 10,000 queries of the tests that DuckDB added or changed after 2.0.1, on plain 2.0.1. A first list of 17 rules without range joins corrected 68 of them.
+It also showed wrong rows from `deliminator`, `filter_pullup` and `common_subexpressions`, which we then removed. The IEJoin's later fixes all concern conditions after its two sorted inequalities, or `prefer_range_joins`.
+
+## Cost
+
+Medians and ranges in ms, alternating, on one node with `--memory 4g` and four cores of a busy machine. 1,000,000 orders have skewed keys of 100,000 customers. Three runs each; 25 of the lookup and 7 of the aggregate.
+
+| Query | 0.1.0 | Allow-list |
+|---|---|---|
+| Key lookup, not warmed up | 55 (40 to 78) | 55 (44 to 75) |
+| Aggregate on the owners | 68 (53 to 94) | 73 (63 to 88) |
+| Join and aggregate | 117 (105 to 155) | 111 (101 to 119) |
+| Selective join | 63 (61 to 69) | 64 (62 to 68) |
+| `row_number() = 1` | 105 (90 to 107) | 126 (125 to 131) |
+| `LEFT JOIN` with `IS NULL` | 57 (56 to 63) | 52 (52 to 56) |
+| `EXISTS` | 56 (50 to 62) | 63 (61 to 68) |
+| Correlated average | 127 (111 to 149) | 154 (150 to 172) |
+| `ROLLUP` | 98 (89 to 118) | 114 (100 to 119) |
+| `LEFT JOIN` on `BETWEEN` | 253 (243 to 319) | 284 (232 to 327) |
+| The same with a third condition | 254 (250 to 283) | 2,487 (2,083 to 2,548) |
+| Lateral `unnest`, without `unnest_rewriter` | 69 (66 to 76) | 866 (845 to 900) |
+
+The last row put `unnest_rewriter` on the list, and `unnest` into the generator. No wrong result in DuckDB's tests of `unnest` came from that rule. The query was not timed again.
+
+## The upgrade
+
+2.0.1 added a parameter to `duckdb_v2_parse_sql`, the only changed signature. Compare the headers at each upgrade, since nothing checks a downcall.
+With one thread and 64 or 128 MiB, `count(DISTINCT)` of 3,000,000 values ran out of memory, unlike in 2.0.0. An `operator_memory_limit` of three quarters fixed it at all nine sizes tried.
+
+## Test
+
+`SqlDifferentialTest` sends generated queries through a three-node cluster and to PostgreSQL. Its first generator found WRONG-27 and WRONG-28 in 600 seeds on 0.1.0's engine, but not WRONG-26:
+the bug shows only if the window's sort key is not selected, which took two more attempts to see. A quarter of the queries are now a plain deduplication or search for unmatched rows.
+On that engine, seeds 35 and 44 show WRONG-26, seed 584 WRONG-27, and seed 214 WRONG-28; seed 63 shows a wrong outer join on three inequalities.
+With the allow-list, 4,800 queries of three earlier versions of the generator had no difference.
+
+## What remains
+
+Most differences in DuckDB's later tests remain without any rule. Many are changes of behavior, but some are bugs. `DefectGuard` refuses those that a syntax tree or plan identifies.
+`count(t.*)` looked like one, but differs only for a row of nulls, which no table has. Lateral `ASOF` joins gave no wrong row in 2.0.1. These are confirmed and not refused:
+
+| Query | Result |
+|---|---|
+| `SELECT DISTINCT unnest({'a': 1, 'b': 2}), unnest([1, 2, 3])` | One row of three |
+| A correlated `(SELECT unnest([coalesce(sum(x), 0)]) ...)` over no rows | Null |
+| `USING SAMPLE 10 ROWS (reservoir, 1)` | Only early rows |
+| `WITH c AS (...) (WITH c AS (...) FROM c)` | The outer `c` |
+| `false IN (1 IN (SELECT 2))`, `regexp_matches(s, '(?:)abc')` for `'xabc'` | False |
+| `json_merge_patch('5', '{"a": null}')` | Keeps the null |
+
+About 100 further test files differ, mostly in edge cases of single functions, collations and signed zeros. They were not tried through Foldlake.
