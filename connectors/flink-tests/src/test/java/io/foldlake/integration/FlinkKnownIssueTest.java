@@ -8,7 +8,7 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The right behaviour in the cases that the README lists as known issues. */
+/** The right behaviour in the cases that docs/known-issues.md lists. */
 class FlinkKnownIssueTest extends StoppedJobFixture {
   FlinkKnownIssueTest(FlinkTestCluster cluster) {
     super(cluster);
