@@ -1,0 +1,141 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and the failures and wrong guesses.
+An entry describes the build of its time; [docs/](../docs) describes the present one. [bugs/](bugs) has the cause and the fix of each bug.
+
+## Commits
+
+- [The commit path](commit-path.md)
+- [The stages of the write path on one machine](write-path-stages.md)
+- [A model of overlapping rounds before their code](protocol-model.md)
+- [One put for each owner and snapshot](batched-puts.md)
+- [Commit shapes, bulk loads and recovery](commit-shapes.md)
+- [Large commits](large-commits.md)
+- [A quota for spill files](spill-quota.md)
+- [Source positions](source-positions.md)
+- [Writer fencing](writer-fencing.md)
+- [Repeating a commit after a dropped column](repetitions-after-a-drop.md)
+
+## Tables and their files
+
+- [The data file codec](data-file-codec.md)
+- [Finding keys and gathering rows in a data file](data-file-access.md)
+- [Finding and reading the old row](key-search.md)
+- [Before-images from a table larger than memory](cold-reads.md)
+- [The engine's CPU, a second pass](engine-cpu.md)
+- [Merge policy](merge-policy.md)
+- [Manifests, the snapshot index and writer histories](manifests.md)
+- [The cost of retained snapshots](history-cost.md)
+- [Compressing the changelog](changelog-compression.md)
+
+## Table semantics
+
+- [Merge rules](merge-rules.md)
+- [Schema changes](schema-changes.md)
+- [An earlier writer and an added column under last write](added-column-under-last-write.md)
+- [Times of day, UUIDs and nested columns](nested-types.md)
+- [A restore beside running writers](exact-restore.md)
+- [Positions of a dropped table](recreated-tables.md)
+- [Resumable bootstraps, and renames](follow-and-rename.md)
+
+## Reads and delivery
+
+- [The Flight gateway's data path](flight-gateway.md)
+- [Scans and changelog reads through a gateway](scan-path.md)
+- [Single lookups](lookup-path.md)
+- [What a single stream fetches](single-stream.md)
+- [Forty readers on small machines](fan-out.md)
+- [Reading changes and keys from their owners](partitioned-delivery.md)
+- [Partitioned delivery in Python](python-partitioned-delivery.md)
+- [Packing the changelog for delivery](packed-delivery.md)
+- [Filters on change streams](stream-filters.md)
+
+## File service
+
+- [The storage node's write path](storage-write-path.md)
+- [Packing small objects into segments](segments.md)
+- [Puts when a replica is slow](storage-hedging.md)
+- [Placement and repair](storage-placement-and-repair.md)
+- [Merges beside commits on one disk](background-writes.md)
+- [Several data directories](data-directories.md)
+- [The S3 store](s3-store.md)
+
+## Coordinator and recovery
+
+- [Coordinator requests: transport, reads, heartbeats](coordinator-requests.md)
+- [Cluster time](cluster-time.md)
+- [Syncing what Ratis does not](raft-directory-syncs.md)
+- [Coordinator recovery: old and empty disks](coordinator-recovery.md)
+- [Coordinators that come back old, and changes that a recovery lost](catalog-check.md)
+- [Recovery without coordinators, and backups](recovery-and-backup.md)
+
+## Placement and failure detection
+
+- [Placing the buckets of one large table](bucket-placement.md)
+- [Slow nodes under Dunmore's load](slow-nodes.md)
+- [Failure detection on saturated machines](overload.md)
+- [Charging a failed prepare to its cause](failure-causes.md)
+- [One budget for retries and hedges](retry-budget.md)
+- [Timers, failure detectors and retry loops](liveness-inventory.md)
+- [The first minutes after a load or a restart](cold-start.md)
+- [A node's first takeover](cold-takeover.md)
+
+## The node
+
+- [The node-to-node transport](transport.md)
+- [Versions of the node protocol](node-protocol-versions.md)
+- [I/O threads of a gateway and of the transport](event-loops.md)
+- [Classes of work](scheduler.md)
+- [Staying within a memory limit](memory-limit.md)
+- [The collector and memory of a node](node-jvm.md)
+- [Idle tables and the metadata budget](idle-tables.md)
+- [The HTTP server](http-server.md)
+- [TLS, tokens and rights](security.md)
+- [Bounding bad clients](bad-clients.md)
+
+## Monitoring
+
+- [Monitoring without a cost to the main job](monitoring.md)
+- [Accounting by class of work](accounting.md)
+- [Naming the node that commits wait for](commit-wait-attribution.md)
+
+## SQL
+
+- [Feeding DuckDB](sql-engine.md)
+- [DuckDB in a child process](sql-process.md)
+- [SQL on the owners, and a budget for each query](sql-pushdown.md)
+- [An allow-list of DuckDB's optimizer rules and join algorithms](sql-optimizer-allow-list.md)
+- [Values through the Flight SQL JDBC driver](sql-values.md)
+- [A JDBC driver of our own](jdbc-driver.md)
+
+## Clients and connectors
+
+- [The Java client's transport, failure detection and retries](java-client.md)
+- [The launcher and `verify`](command-line.md)
+- [The Flink connector](flink-connector.md)
+- [Retractions, watermarks and refused restores in Flink](flink-retractions.md)
+- [Serving tables as Iceberg](iceberg-export.md)
+- [Exact import](exact-import.md)
+- [Debezium import](debezium-import.md)
+
+## Testing
+
+- [What the simulation checks, and what it found](simulation.md)
+- [The black-box fault test and what it found](black-box-test.md)
+- [Does each guard have a test that fails without it?](guard-mutations.md)
+
+## Measurements
+
+- [How the benchmark generates, times and verifies](benchmark-method.md)
+- [The roofline of the cluster](roofline.md)
+- [The baseline commit](baseline.md)
+- [Earlier runs of the `peer` profile](peer-profile.md)
+- [Short runs of the `host` profile](host-profile.md)
+- [What the fixes since d310476 cost in speed](cost-of-fixes.md)
+- [SQL, Python and import under load](analyst-interfaces.md)
+- [What broke at each size](scale-out.md)
+- [Dunmore with dedicated gateways](dedicated-gateways.md)
+- [Dunmore's load on one-core machines](one-core-owners.md)
+- [1,000 nodes](thousand-nodes.md)
+- [Figures on one machine before 0.1.0](earlier-performance.md)
+- [Figures on many machines before 0.1.0](earlier-scale.md)
