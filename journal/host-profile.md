@@ -20,4 +20,4 @@ every run reached. Commits 2881117 (three runs) and c979491 (two runs) alternate
 - The hypervisor withheld 96 and 256 s of CPU from the runs of c979491, and 174, 12 and 13 s from Foldlake's. The benchmark's own process
   uses ZGC, where that of the older commits uses G1.
 
-The [run of 5 minutes](../docs/performance.md#with-replicas-and-40-readers) is less efficient than these. It includes that work, and shared its machine; the two causes are not separated.
+The [run of 5 minutes](earlier-performance.md#with-replicas-and-40-readers) is less efficient than these. It includes that work, and shared its machine; the two causes are not separated.

@@ -1,6 +1,6 @@
 # Earlier runs of the `peer` profile
 
-Commit 6dbf9b7 and Fluss 0.9.1, by the method of [the current figures](../docs/performance.md#beside-paimon-and-fluss).
+Commit 6dbf9b7 and Fluss 0.9.1, by the method of [the later figures](earlier-performance.md#beside-paimon-and-fluss).
 
 | System | Changes per CPU-second | Median | Changes a second | Delivery p99, ms | Bytes written a change |
 |---|---|---|---|---|---|
