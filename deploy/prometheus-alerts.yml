@@ -1,4 +1,4 @@
-# Alert rules for the scrape jobs in docs/operating/operations.md.
+# Alert rules for the scrape jobs in docs/operating/metrics.md.
 groups:
   - name: foldlake
     rules:

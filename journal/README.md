@@ -122,6 +122,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 
 - [What the simulation checks, and what it found](simulation.md)
 - [The black-box fault test and what it found](black-box-test.md)
+- [120 faults on six machines](fault-runs.md)
 - [Does each guard have a test that fails without it?](guard-mutations.md)
 
 ## Measurements

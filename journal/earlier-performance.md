@@ -169,3 +169,72 @@ With `--types`, for one million rows of a key and one column. With 1,000 rows, e
 | Map of two entries | 1,609 to 1,677 | 150 to 164 | 274 to 377 | 45.4 |
 
 A nested column is [stored twice](../docs/formats/nested-value.md#in-a-data-file), and a query of one field reads the whole value.
+
+## Flink
+
+One task slot, 4 million `shipments` rows and 8 million changes, checkpoints every second and otherwise Flink's defaults. An update counts
+as one change, although it is two rows. Times include the job's start. Flink and three nodes ran on one 32-core machine
+that other work kept fully busy, and rates varied with that load. The range is that of three runs in one JVM, the first
+of them cold. A source and a sink each use a second thread. The copy of the changelog ran without before-images,
+as with `'sink.before-images' = 'false'`.
+
+| Job | A second | A CPU-second of Flink |
+|---|---|---|
+| Changes, 14 columns | 710,000 to 1,150,000 | 310,000 to 720,000 |
+| Changes, 4 columns | 1,660,000 to 1,840,000 | 880,000 to 1,280,000 |
+| Snapshot, 14 columns | 1,380,000 to 1,520,000 | 630,000 to 1,160,000 |
+| Copy of a snapshot: source and sink in the same slot | 610,000 to 660,000 | 340,000 to 480,000 |
+| Copy of the changelog | 690,000 to 790,000 | 390,000 to 420,000 |
+| Lookup join, buffer capacity 2,000 | 107,000 to 126,000 | 95,000 to 125,000 |
+
+The billing example ran on the same machine with two slots, 4 million shipments, 1 million customers and 100,000 changes/s.
+In five windows of 20 s without faults, its table was 0.4 to 0.6 s behind a commit's scheduled send at the median, and 0.7 to 1.3 s
+at p99. When a node and the job were killed together, it was up to 20 s behind, and verified afterwards.
+
+```sh
+export FOLDLAKE_ENDPOINT=grpc://127.0.0.1:7400
+./mvnw -Pflink -pl connectors/flink-tests -am test -Dsurefire.failIfNoSpecifiedTests=false \
+  -DenableAssertions=false "-Dtest.jvm.options=-Xms2g -Xmx2g -XX:ActiveProcessorCount=4" \
+  -Dtest=ThroughputBenchmark   # or BillingLagBenchmark, beside examples/billing/run.sh
+```
+
+## Merge rules
+
+`foldlake bench --profile peer --rows 8000000 --warmup 12 --duration 12 --merge-rule RULE`, at 400,000 changes/s on an
+otherwise idle 32-core AMD EPYC. The rules ran in turn, three times, and every run was verified.
+
+| Rule | Thousand changes per CPU-second | Median, of last write's | Traffic |
+|---|---|---|---|
+| `last_write` | 288, 303, 340 | 100% | |
+| `version` | 317, 322, 358 | 106% | Ordered by `updated_at` |
+| `partial_update` | 301, 314, 323 | 104% | Commits omit 7 of 14 columns |
+| `first_row` | 514, 528, 536 | 174% | Most updates are ignored |
+| `aggregation` | 291, 321, 331 | 106% | A sum, a minimum and a maximum |
+
+Runs of one rule differ by up to 18%, so only `first_row` differs measurably. The p99 of a commit was 350 to 401 ms under
+`version`, `partial_update` and `aggregation`, and 313 to 330 ms under last write.
+
+## The alerting example
+
+[examples/alerting](../examples/alerting/README.md) is a complete job, with a resumable initial scan and a check against a
+batch query. Its table is 115 to 237 ms behind its source at p99, from a source snapshot's timestamp until a client sees the
+job's commit. That is three windows of 100 snapshots with `benchmarks/alerting_lag.py`, during `host` traffic of 200,000
+changes a second on 16 million rows, without its lookups and other readers, on four nodes of a shared 32-core machine.
+
+## TLS
+
+Plan for about 11% more CPU: that share of the nodes' CPU samples was in TLS, a third of it in BoringSSL and the rest in copying and buffers for its 16 KiB records.
+Whole runs differed by less, within their noise. Three alternating runs of each, all verified, on a 32-core AMD EPYC that other work overloaded
+(load average 38 to 177), so the latencies are poor for both:
+
+| | Changes per CPU second | Commit p50, ms | Lookup p50, ms | Delivery p99, ms |
+|---|---|---|---|---|
+| Without credentials | 10,767; 13,557; 11,740 | 162; 230; 154 | 6.3; 16.6; 5.2 | 317; 1,688; 305 |
+| `--secure` | 10,843; 13,494; 11,471 | 203; 305; 170 | 9.7; 34.8; 6.9 | 590; 11,207; 375 |
+
+```sh
+eval "$(foldlake cluster start --data-dir cluster --memory 2500m --secure | grep ^export)"
+foldlake bench --profile host --rows 2000000 --buckets 32 --rate 50000 --lookup-rate 5000 --warmup 25 --duration 20
+```
+
+The cost at saturation and across machines is not measured.

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times jobs of one task slot against FOLDLAKE_ENDPOINT, from their submission to the checkpoint
- * that has their last row. docs/using/flink.md has the command.
+ * that has their last row. docs/internals/fault-tests.md has the command.
  */
 class ThroughputBenchmark {
   private static final String ENDPOINT = System.getenv("FOLDLAKE_ENDPOINT");
