@@ -21,8 +21,7 @@ final class ChangelogPartition implements AutoCloseable {
 
   /** Returns the ticket of a stream that begins after a snapshot. */
   interface TicketEncoder {
-    byte[] encodeTicket(
-        Gateway gateway, long afterSnapshotId, @Nullable List<Integer> firstBuckets);
+    byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets);
   }
 
   private final Assignment assignment;
@@ -45,7 +44,7 @@ final class ChangelogPartition implements AutoCloseable {
             pool,
             partitionCount,
             true,
-            gateway -> tickets.encodeTicket(gateway, position, assignment.firstBuckets()));
+            unused -> tickets.encodeTicket(position, assignment.firstBuckets()));
     stream.startAttempt(
         assignment.gateway() != null ? assignment.gateway() : pool.selectGateway(null));
   }

@@ -63,8 +63,7 @@ public final class ChangelogReader implements AutoCloseable {
     }
   }
 
-  private byte[] encodeTicket(
-      Gateway gateway, long afterSnapshotId, @Nullable List<Integer> firstBuckets) {
+  private byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets) {
     return table.encodeRequest(
         "op",
         "changes",
@@ -86,9 +85,8 @@ public final class ChangelogReader implements AutoCloseable {
         request.includesCommitTime() ? true : null,
         "row_masks",
         true,
-        // On one machine, packing costs more than the bytes that it saves.
         "packed",
-        gateway.isLoopback() ? null : true,
+        true,
         "schema_snapshot_id",
         schemaSnapshotId);
   }

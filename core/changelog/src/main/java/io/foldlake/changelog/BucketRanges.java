@@ -26,6 +26,15 @@ public record BucketRanges(int[] buckets, int[] rowCounts) {
     return rowCount;
   }
 
+  /** Returns those of {@code selectedBuckets} that have rows. */
+  public BitSet intersectBuckets(BitSet selectedBuckets) {
+    BitSet intersection = new BitSet();
+    for (int bucket : buckets) {
+      intersection.set(bucket, selectedBuckets.get(bucket));
+    }
+    return intersection;
+  }
+
   /** Sets in {@code rows} the indexes of the rows outside {@code selectedBuckets}. */
   void addUnselectedRows(BitSet selectedBuckets, BitSet rows) {
     for (int index = 0, start = 0; index < buckets.length; start += rowCounts[index++]) {

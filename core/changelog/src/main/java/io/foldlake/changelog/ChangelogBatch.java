@@ -6,7 +6,6 @@ import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ColumnDecoder;
-import io.foldlake.changelog.arrow.ColumnPacker;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.BytesColumn;
@@ -17,16 +16,12 @@ import io.foldlake.format.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a changelog file. Columns are found by field id. Thread-safe. */
 public final class ChangelogBatch {
-  /** Above any batch of ordinary rows. Packing reserves no memory. */
-  private static final int MAX_PACKED_COLUMN_BYTES = 8 << 20;
-
   private final EncodedBatch stored;
   private final List<ArrowField> fields;
   private final Map<Integer, Integer> columnIndexesByFieldId;
@@ -101,35 +96,12 @@ public final class ChangelogBatch {
     return new EncodedBatch(stored.rowCount(), selected, stored.isCompressed());
   }
 
-  /** Returns whether the batch has the column, compressed and of a size that is packed. */
-  public boolean isPackable(int fieldId) {
-    Integer index = columnIndexesByFieldId.get(fieldId);
-    return index != null
-        && stored.isCompressed()
-        && stored.columns().get(index).bytes().remaining() >= ColumnPacker.MIN_STORED_BYTES
-        && stored.estimateDecodedBytes(index) <= MAX_PACKED_COLUMN_BYTES;
-  }
-
   /**
    * Returns about the size of {@link #decodeColumn}'s result, or 0 if the file lacks the column.
    */
   public long estimateDecodedBytes(ColumnDefinition column) {
     Integer index = columnIndexesByFieldId.get(column.fieldId());
     return index == null ? 0 : stored.estimateDecodedBytes(index);
-  }
-
-  /** Packs packable columns, and returns those that shrink, by field id and in the given order. */
-  public Map<Integer, EncodedColumn> packColumns(List<Integer> fieldIds) {
-    ColumnPacker packer = new ColumnPacker();
-    Map<Integer, EncodedColumn> columns = new LinkedHashMap<>();
-    for (int fieldId : fieldIds) {
-      int index = requireNonNull(columnIndexesByFieldId.get(fieldId));
-      EncodedColumn packed = packer.packColumn(stored.columns().get(index), fields.get(index));
-      if (packed != null) {
-        columns.put(fieldId, packed);
-      }
-    }
-    return columns;
   }
 
   @Nullable EncodedColumn findStoredColumn(ColumnDefinition column) {
@@ -147,7 +119,7 @@ public final class ChangelogBatch {
     return new RowBatch(stored.rowCount(), columns.stream().map(this::decodeColumn).toList());
   }
 
-  boolean hasColumn(ColumnDefinition column) {
+  public boolean hasColumn(ColumnDefinition column) {
     return columnIndexesByFieldId.containsKey(column.fieldId());
   }
 

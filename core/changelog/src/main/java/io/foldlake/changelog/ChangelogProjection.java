@@ -1,6 +1,7 @@
 package io.foldlake.changelog;
 
 import io.foldlake.changelog.arrow.BatchCompressor;
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.Column;
@@ -134,6 +135,8 @@ public record ChangelogProjection(
 
   private static EncodedColumn compressColumn(ColumnDefinition definition, Column column) {
     RowBatch rows = new RowBatch(column.rowCount(), List.of(column));
-    return BatchCompressor.compressBatch(List.of(definition), rows).columns().getFirst();
+    return BatchCompressor.compressBatch(List.of(definition), rows, BufferEncoding.PACKED)
+        .columns()
+        .getFirst();
   }
 }

@@ -14,11 +14,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.apache.arrow.flatbuf.Block;
+import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Footer;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.vector.ipc.message.ArrowBlock;
-import org.apache.arrow.vector.ipc.message.ArrowFooter;
 
 /**
  * Reads one changelog file by batch. A file that is not in a known version of the format is
@@ -28,11 +32,14 @@ public final class ChangelogReader {
   private static final int TRAILER_BYTES = Integer.BYTES + ChangelogWriter.MAGIC.length;
   private static final int TAIL_READ_BYTES = 16 << 10;
 
+  /** Version 1 differs only in that it has no packed buffers. */
+  private static final Set<String> READABLE_VERSIONS = Set.of("1", ChangelogWriter.VERSION);
+
   private final RangeReader file;
   private final ByteBuffer tail;
   private final int tailOffset;
   private final long snapshotId;
-  private final List<ArrowBlock> blocks;
+  private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<ArrowField> fields;
   private final Map<Integer, Integer> columnIndexesByFieldId = new HashMap<>();
   private final List<BucketRanges> bucketRanges = new ArrayList<>();
@@ -48,28 +55,25 @@ public final class ChangelogReader {
       if (!trailer.equals(ByteBuffer.wrap(ChangelogWriter.MAGIC))) {
         throw new IllegalArgumentException("the magic number is missing");
       }
-      Footer encodedFooter =
+      Footer footer =
           Footer.getRootAsFooter(readBytes(sizeBytes - TRAILER_BYTES - footerBytes, footerBytes));
-      ArrowFooter footer = new ArrowFooter(encodedFooter);
-      Map<String, String> metadata = footer.getMetaData();
-      if (!ChangelogWriter.VERSION.equals(metadata.get(ChangelogWriter.VERSION_KEY))) {
-        throw new IllegalArgumentException(
-            "unknown version=" + metadata.get(ChangelogWriter.VERSION_KEY));
+      Map<String, String> metadata =
+          readMetadata(footer.customMetadataLength(), footer::customMetadata);
+      String version = metadata.getOrDefault(ChangelogWriter.VERSION_KEY, "");
+      if (!READABLE_VERSIONS.contains(version)) {
+        throw new IllegalArgumentException("unknown version=" + version);
       }
       this.snapshotId = Long.parseLong(metadata.getOrDefault(ChangelogWriter.SNAPSHOT_ID_KEY, ""));
-      this.blocks = footer.getRecordBatches();
-      this.fields = ArrowField.readFields(encodedFooter.schema());
+      for (int index = 0; index < footer.recordBatchesLength(); index++) {
+        Block block = footer.recordBatches(index);
+        blocks.add(new ArrowBlock(block.offset(), block.metaDataLength(), block.bodyLength()));
+      }
+      this.fields = ArrowField.readFields(footer.schema());
       int tableColumnCount = fields.size() - ChangeColumns.ALL.size();
       for (int index = 0; index < fields.size(); index++) {
         int fieldId =
             index < tableColumnCount
-                ? Integer.parseInt(
-                    footer
-                        .getSchema()
-                        .getFields()
-                        .get(index)
-                        .getMetadata()
-                        .getOrDefault(ArrowTypes.FIELD_ID_KEY, ""))
+                ? readFieldId(footer.schema().fields(index))
                 : ChangeColumns.ALL.get(index - tableColumnCount).fieldId();
         columnIndexesByFieldId.put(fieldId, index);
       }
@@ -126,6 +130,21 @@ public final class ChangelogReader {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw createFormatError(e);
     }
+  }
+
+  private static int readFieldId(Field field) {
+    return Integer.parseInt(
+        readMetadata(field.customMetadataLength(), field::customMetadata)
+            .getOrDefault(ArrowTypes.FIELD_ID_KEY, ""));
+  }
+
+  private static Map<String, String> readMetadata(int entryCount, IntFunction<KeyValue> entries) {
+    Map<String, String> metadata = HashMap.newHashMap(entryCount);
+    for (int index = 0; index < entryCount; index++) {
+      KeyValue entry = entries.apply(index);
+      metadata.put(entry.key(), entry.value());
+    }
+    return metadata;
   }
 
   private ByteBuffer readBytes(long offset, int length) {

@@ -3,6 +3,7 @@ package io.foldlake.changelog;
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.BatchCompressor;
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.Column;
@@ -35,7 +36,7 @@ public final class ChangelogWriter {
   /** The snapshot id in a file that is written early; a {@link ChangelogProjection} replaces it. */
   public static final long UNKNOWN_SNAPSHOT_ID = 0;
 
-  static final String VERSION = "1";
+  static final String VERSION = "2";
   static final String VERSION_KEY = "foldlake.changelog_version";
   static final String SNAPSHOT_ID_KEY = "foldlake.snapshot_id";
   static final String BUCKET_INDEX_KEY = "foldlake.bucket_index";
@@ -217,7 +218,7 @@ public final class ChangelogWriter {
     RowBatch rows = RowBatch.concatenateBatches(pendingParts);
     pendingParts.clear();
     pendingBytes = 0;
-    EncodedBatch batch = BatchCompressor.compressBatch(columns, rows);
+    EncodedBatch batch = BatchCompressor.compressBatch(columns, rows, BufferEncoding.PACKED);
     long offset = fileBytes;
     int headerBytes = appendHeader(batch.encodeHeader());
     batch.columns().forEach(column -> appendBytes(column.bytes()));

@@ -3,7 +3,12 @@ package io.foldlake.changelog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.BatchCompressor;
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
@@ -17,18 +22,22 @@ import io.foldlake.format.TableSchema;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowFileReader;
-import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.junit.jupiter.api.Test;
 
 class ChangelogFileTest {
@@ -53,14 +62,14 @@ class ChangelogFileTest {
               index -> new ColumnDefinition(index + 1, "c" + index, TYPES.get(index), index > 0))
           .toList();
   private static final TableSchema SCHEMA = new TableSchema(COLUMNS, List.of(0));
-  private static final int CHANGE_COUNT = 40_000;
+  private static final int CHANGE_COUNT = 60_000;
 
   private final Random random = new Random(1);
   private final RowBatch source = generateRows(1000);
   private final int[] rowIndexes = random.ints(CHANGE_COUNT, 0, source.rowCount()).toArray();
   private final int[] commitIndexes = random.ints(CHANGE_COUNT, 0, 50).toArray();
   private final int[] buckets =
-      IntStream.range(0, CHANGE_COUNT).map(change -> change / 1000 * 3).toArray();
+      IntStream.range(0, CHANGE_COUNT).map(change -> change / 1500 * 3).toArray();
   private final byte[] kinds = generateKinds();
 
   @Test
@@ -91,14 +100,18 @@ class ChangelogFileTest {
   }
 
   @Test
-  void isReadByTheArrowLibrary() throws IOException {
+  void isReadByTheArrowLibraryAfterReplacingPackedBuffers() throws IOException {
     int change = 0;
+    ChangelogReader reader = ChangelogReader.wrapFile(ByteBuffer.wrap(writeFile()));
+    List<ColumnDefinition> columns = ChangeColumns.appendChangeColumns(COLUMNS);
     try (RootAllocator allocator = new RootAllocator();
-        SeekableByteChannel channel = new ByteArrayReadableSeekableByteChannel(writeFile());
-        ArrowFileReader reader =
-            new ArrowFileReader(channel, allocator, CommonsCompressionFactory.INSTANCE)) {
-      VectorSchemaRoot root = reader.getVectorSchemaRoot();
-      while (reader.loadNextBatch()) {
+        VectorSchemaRoot root =
+            VectorSchemaRoot.create(
+                ArrowTypes.toArrowSchema(columns, false, Map.of()), allocator)) {
+      for (int index = 0; index < reader.getBatchCount(); index++) {
+        EncodedBatch stored = reader.readBatch(index).selectStoredColumns(columns);
+        assertThat(stored.isReadableAs(BufferEncoding.ZSTD)).isFalse();
+        loadBatch(BatchCompressor.replacePackedBuffers(stored), root, allocator);
         for (int row = 0; row < root.getRowCount(); row++, change++) {
           List<Object> expected = ColumnValues.getRow(COLUMNS, source, rowIndexes[change]);
           for (int column : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12}) {
@@ -114,6 +127,55 @@ class ChangelogFileTest {
     assertThat(change).isEqualTo(CHANGE_COUNT);
   }
 
+  private static void loadBatch(EncodedBatch batch, VectorSchemaRoot root, RootAllocator allocator)
+      throws IOException {
+    // The deserializer takes over the reference to the body.
+    ArrowBuf body = allocator.buffer(batch.getBodyBytes());
+    body.writeBytes(
+        concatenateBuffers(batch.columns().stream().map(EncodedColumn::bytes).toList()));
+    try (var message =
+        MessageSerializer.deserializeRecordBatch(
+            Message.getRootAsMessage(batch.encodeHeader()), body)) {
+      new VectorLoader(root, CommonsCompressionFactory.INSTANCE).load(message);
+    }
+  }
+
+  @Test
+  void packsOnlyWhatZstdShrinksLess() {
+    long[] hashes = random.longs(12).toArray();
+    List<String> phrases =
+        IntStream.range(0, 12)
+            .mapToObj(index -> new UUID(hashes[index], ~hashes[index]).toString())
+            .toList();
+    assertThat(computeSizeRatio(Kind.INT64, row -> 1_000_003L * row)).isLessThan(0.1);
+    assertThat(computeSizeRatio(Kind.STRING, _ -> phrases.get(random.nextInt(12)))).isLessThan(0.5);
+    assertThat(computeSizeRatio(Kind.INT64, _ -> hashes[random.nextInt(12)])).isEqualTo(1);
+    assertThat(computeSizeRatio(Kind.INT64, _ -> random.nextLong())).isEqualTo(1);
+    assertThat(computeSizeRatio(Kind.STRING, row -> phrases.get(random.nextInt(12)) + row))
+        .isLessThan(1);
+    assertThat(computeSizeRatio(Kind.STRING, _ -> "")).isLessThan(1.5);
+  }
+
+  /** Returns the size of a packed column over that of a zstd one, and checks that it reads back. */
+  private static double computeSizeRatio(Kind kind, IntFunction<Object> generator) {
+    ColumnDefinition column = new ColumnDefinition(1, "value", ColumnType.of(kind), false);
+    List<ColumnDefinition> columns = List.of(column);
+    RowBatchBuilder builder = new RowBatchBuilder(columns);
+    IntStream.range(0, 5000).forEach(row -> builder.addRow(generator.apply(row)));
+    RowBatch rows = builder.buildBatch();
+    EncodedBatch packed = BatchCompressor.compressBatch(columns, rows, BufferEncoding.PACKED);
+    ChangelogBatch batch =
+        new ChangelogBatch(
+            packed,
+            List.of(ArrowTypes.toArrowField("value", column.type(), false)),
+            Map.of(1, 0),
+            BucketRanges.parseRanges("0:5000"),
+            new BitSet());
+    assertThat(batch.decodeRows(columns).encodeBatch()).isEqualTo(rows.encodeBatch());
+    return (double) packed.getBodyBytes()
+        / BatchCompressor.compressBatch(columns, rows, BufferEncoding.ZSTD).getBodyBytes();
+  }
+
   @Test
   void readsColumnsByFieldId() {
     ChangelogBatch batch = ChangelogReader.wrapFile(ByteBuffer.wrap(writeFile())).readBatch(0);
@@ -125,6 +187,20 @@ class ChangelogFileTest {
     assertThat(batch.selectStoredColumns(renamed).columns()).hasSize(1);
     assertThat(batch.selectStoredColumns(added)).isNull();
     assertThat(batch.decodeRows(added).columns().getFirst().isNull(0)).isTrue();
+  }
+
+  /** The fixture has the first 1,554 changes of {@link #writeFile}, and is never rewritten. */
+  @Test
+  void readsStoredFileOfVersion2() throws IOException {
+    try (var input = ChangelogFileTest.class.getResourceAsStream("/version-2.changelog")) {
+      ChangelogBatch batch =
+          ChangelogReader.wrapFile(ByteBuffer.wrap(input.readAllBytes())).readBatch(0);
+      assertThat(batch.selectStoredColumns(COLUMNS).isReadableAs(BufferEncoding.ZSTD)).isFalse();
+      assertThat(batch.decodeRows(COLUMNS).encodeBatch())
+          .isEqualTo(source.selectRows(rowIndexes, 0, 1554).encodeBatch());
+      assertThat(batch.decodeKinds()).isEqualTo(Arrays.copyOf(kinds, 1554));
+      assertThat(batch.decodeCommitIndexes()).isEqualTo(Arrays.copyOf(commitIndexes, 1554));
+    }
   }
 
   @Test

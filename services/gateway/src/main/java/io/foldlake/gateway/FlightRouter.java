@@ -80,7 +80,8 @@ final class FlightRouter {
 
   private final GatewayContext context;
   private final ChangelogCache changelogCache;
-  private final TaskQueue streamTasks;
+  private final TaskQueue liveStreamTasks;
+  private final TaskQueue laggingStreamTasks;
   private final FlightSqlService sql;
   private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
   private final ServerServiceDefinition.Builder service =
@@ -90,7 +91,8 @@ final class FlightRouter {
     this.context = context;
     this.changelogCache = changelogCache;
     this.sql = sql;
-    streamTasks = new TaskQueue(context.scheduler()::execute, STREAM_TASK_COUNT, Long.MAX_VALUE);
+    liveStreamTasks = createStreamQueue(context, WorkClass.INTERACTIVE);
+    laggingStreamTasks = createStreamQueue(context, WorkClass.BULK);
     addMethod(
         FlightServiceGrpc.getGetFlightInfoMethod(),
         ErrorCode.TEMPORARILY_REFUSED,
@@ -182,9 +184,16 @@ final class FlightRouter {
             : new StreamPump(
                 call,
                 new ChangeSource(context, changelogCache, call, request),
-                task -> streamTasks.addTask(task, 0));
+                task ->
+                    (call.getWorkClass().isElastic() ? laggingStreamTasks : liveStreamTasks)
+                        .addTask(task, 0));
     pump.wakeUp();
     return pump;
+  }
+
+  private static TaskQueue createStreamQueue(GatewayContext context, WorkClass workClass) {
+    return new TaskQueue(
+        context.scheduler().getExecutor(workClass), STREAM_TASK_COUNT, Long.MAX_VALUE);
   }
 
   private CallListener startExchange(FlightCall call, ByteRange message) {

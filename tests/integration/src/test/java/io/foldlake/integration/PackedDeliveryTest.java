@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.ArrowValues;
-import io.foldlake.client.ChangelogBatch;
 import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
-import io.foldlake.client.ClientOptions;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
@@ -15,11 +13,13 @@ import io.foldlake.node.LocalCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +28,10 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
@@ -44,13 +48,15 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares the streams of clients that request packed buffers with those of one that does not. */
+/**
+ * Compares the streams of the Java client, which requests packed buffers, with those of a stock
+ * Flight client.
+ */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PackedDeliveryTest {
   private static final int COMMIT_ROW_COUNT = 400;
-  private static final String SENT_BYTES = "gateway_sent_bytes";
-  private static final String PACKED_BYTES = "gateway_packed_changelog_bytes";
+  private static final String CONVERTED_BYTES = "gateway_converted_changelog_bytes";
 
   private record GeneratedColumn(Field field, Function<Random, Object> generator) {
     GeneratedColumn(String name, ArrowType type, Function<Random, Object> generator) {
@@ -115,10 +121,7 @@ class PackedDeliveryTest {
   private static final Schema SCHEMA = createSchema();
 
   private LocalCluster cluster;
-  private FoldlakeClient localClient;
-
-  /** Names the same loopback address in a form that the client takes for another machine. */
-  private FoldlakeClient remoteClient;
+  private FoldlakeClient client;
 
   private static Schema createSchema() {
     List<Field> fields = new ArrayList<>();
@@ -131,18 +134,12 @@ class PackedDeliveryTest {
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = LocalCluster.startCluster(directory, 1);
     String endpoint = cluster.getEndpoints().getFirst();
-    localClient = FoldlakeClient.connectTo(endpoint);
-    String mappedEndpoint =
-        "grpc://[::ffff:127.0.0.1]" + endpoint.substring(endpoint.lastIndexOf(':'));
-    remoteClient =
-        FoldlakeClient.connectTo(
-            ClientOptions.forEndpoints(List.of(mappedEndpoint)).withDiscovery(false));
+    client = FoldlakeClient.connectTo(endpoint);
   }
 
   @AfterAll
   void stopCluster() {
-    remoteClient.close();
-    localClient.close();
+    client.close();
     cluster.close();
   }
 
@@ -150,41 +147,81 @@ class PackedDeliveryTest {
   private record Delivery(List<List<String>> rowsByReader, Map<String, Long> counters) {}
 
   @Test
-  void packsColumnsOnceForManyRemoteReaders() {
+  void sendsStoredColumnsAndConvertsThemOnceForStockClients() throws Exception {
     ChangelogRequest all = ChangelogRequest.startAfter(0);
     ChangelogRequest some = all.withColumns(List.of("code", "id", "stops", "flag"));
-    List<ChangelogRequest> requests =
-        List.of(all, all, all, all, all.withCommitTime(true), some, some.withBuckets(List.of(1)));
-    Delivery stored = deliverChanges("local", localClient, requests);
-    Delivery packed = deliverChanges("remote", remoteClient, requests);
-    assertThat(packed.rowsByReader()).isEqualTo(stored.rowsByReader()).noneMatch(List::isEmpty);
-    assertThat(stored.counters()).containsEntry(PACKED_BYTES, 0L);
-    assertThat(packed.counters().get(PACKED_BYTES))
-        .isPositive()
-        .isLessThan(packed.counters().get("gateway_fetched_changelog_bytes"));
-    assertThat(packed.counters().get(SENT_BYTES))
-        .isLessThan(stored.counters().get(SENT_BYTES) * 19 / 20);
+    Delivery packed = deliverChanges("whole", List.of(all, some));
+    assertThat(packed.counters()).containsEntry(CONVERTED_BYTES, 0L);
+    assertThat(packed.rowsByReader().getFirst())
+        .hasSize(7 * COMMIT_ROW_COUNT)
+        .isEqualTo(readWithStockClient("whole", "'uncompressed':true"))
+        .isEqualTo(readWithStockClient("whole", "'commit_time':true"));
+    assertThat(packed.rowsByReader().getLast())
+        .isEqualTo(readWithStockClient("whole", "'columns':['code','id','stops','flag']"));
+
+    for (boolean isFirstReader : List.of(true, false)) {
+      long convertedBytes = readCounters().get(CONVERTED_BYTES);
+      assertThat(readWithStockClient("whole", "'packed':false"))
+          .isEqualTo(packed.rowsByReader().getFirst());
+      assertThat(readCounters().get(CONVERTED_BYTES) > convertedBytes).isEqualTo(isFirstReader);
+    }
   }
 
   @Test
-  void sendsStoredColumnsToFewRemoteReaders() {
-    ChangelogRequest request = ChangelogRequest.startAfter(0).withColumns(List.of("id", "code"));
-    assertThat(deliverChanges("few", remoteClient, List.of(request, request)).counters())
-        .containsEntry(PACKED_BYTES, 0L);
+  void encodesEachSelectionOfBucketsOnceForAllItsReaders() throws Exception {
+    ChangelogRequest all = ChangelogRequest.startAfter(0);
+    List<ChangelogRequest> job =
+        List.of(all.withBuckets(List.of(0, 2, 3)), all.withBuckets(List.of(1)));
+    Delivery single = deliverChanges("single", job);
+    Delivery many =
+        deliverChanges("many", Collections.nCopies(5, job).stream().flatMap(List::stream).toList());
+    assertThat(many.counters().get(CONVERTED_BYTES))
+        .isPositive()
+        .isEqualTo(single.counters().get(CONVERTED_BYTES));
+    assertThat(many.rowsByReader().subList(8, 10)).isEqualTo(single.rowsByReader());
+    assertThat(single.rowsByReader().stream().flatMap(List::stream).sorted())
+        .isEqualTo(readWithStockClient("single", "'packed':false").stream().sorted().toList());
+    assertThat(single.rowsByReader().getLast())
+        .isNotEmpty()
+        .isEqualTo(readWithStockClient("single", "'buckets':[1]"));
+  }
+
+  /** Returns all changes of a table. {@code fields} are added to the ticket, in single quotes. */
+  @SuppressWarnings("try") // The close methods of Flight declare InterruptedException.
+  private List<String> readWithStockClient(String tableName, String fields) throws Exception {
+    String ticket =
+        "{'op':'changes','table':'%s','after_snapshot_id':0,'end_snapshot_id':%d,%s}"
+            .formatted(tableName, client.openTable(tableName).describeTable().snapshotId(), fields)
+            .replace('\'', '"');
+    List<String> rows = new ArrayList<>();
+    try (FlightClient flight =
+            FlightClient.builder(
+                    client.getAllocator(), new Location(cluster.getEndpoints().getFirst()))
+                .build();
+        FlightStream stream =
+            flight.getStream(new Ticket(ticket.getBytes(StandardCharsets.UTF_8)))) {
+      while (stream.next()) {
+        appendRows(stream.getRoot(), rows);
+      }
+    }
+    return rows;
+  }
+
+  private Map<String, Long> readCounters() {
+    return client.describeNodes().getFirst().counters();
   }
 
   /** Commits the same changes to a new table each time, while {@code requests} are read live. */
-  private Delivery deliverChanges(
-      String tableName, FoldlakeClient client, List<ChangelogRequest> requests) {
-    Map<String, Long> before = localClient.describeNodes().getFirst().counters();
-    Table table = localClient.createTable(tableName, SCHEMA, List.of("id"), 4, Map.of());
+  private Delivery deliverChanges(String tableName, List<ChangelogRequest> requests) {
+    Map<String, Long> before = readCounters();
+    Table table = client.createTable(tableName, SCHEMA, List.of("id"), 4, Map.of());
     List<ChangelogReader> readers =
         requests.stream().map(client.openTable(tableName)::openChangelogReader).toList();
     try {
       long snapshotId = commitChanges(table);
       List<List<String>> rows =
           readers.stream().map(reader -> readRows(reader, snapshotId)).toList();
-      Map<String, Long> counters = new HashMap<>(localClient.describeNodes().getFirst().counters());
+      Map<String, Long> counters = new HashMap<>(readCounters());
       before.forEach((name, value) -> counters.merge(name, -value, Long::sum));
       return new Delivery(rows, counters);
     } finally {
@@ -206,7 +243,7 @@ class PackedDeliveryTest {
           random.ints(3, 1, row.size()).forEach(index -> row.set(index, replacement.get(index)));
         }
         try (VectorSchemaRoot batch =
-            ArrowValues.createBatch(SCHEMA, rows, localClient.getAllocator())) {
+            ArrowValues.createBatch(SCHEMA, rows, client.getAllocator())) {
           snapshotId = writer.commitRowsAsync(batch).join().snapshotId();
         }
       }
@@ -224,13 +261,16 @@ class PackedDeliveryTest {
   private static List<String> readRows(ChangelogReader reader, long endSnapshotId) {
     List<String> rows = new ArrayList<>();
     while (reader.getPosition() < endSnapshotId) {
-      ChangelogBatch batch = requireNonNull(reader.readBatch());
-      for (int row = 0; row < batch.rows().getRowCount(); row++) {
-        Map<String, ?> values = new LinkedHashMap<>(ArrowValues.readRow(batch.rows(), row));
-        values.remove("_commit_time");
-        rows.add(values.toString());
-      }
+      appendRows(requireNonNull(reader.readBatch()).rows(), rows);
     }
     return rows;
+  }
+
+  private static void appendRows(VectorSchemaRoot batch, List<String> rows) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      Map<String, ?> values = new LinkedHashMap<>(ArrowValues.readRow(batch, row));
+      values.remove("_commit_time");
+      rows.add(values.toString());
+    }
   }
 }

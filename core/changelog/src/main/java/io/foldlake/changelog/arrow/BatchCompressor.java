@@ -3,12 +3,10 @@ package io.foldlake.changelog.arrow;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
-import io.foldlake.changelog.zstd.NumberCompressor;
-import io.foldlake.format.BytesColumn;
+import io.foldlake.common.packing.PackedFormat;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
-import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -18,13 +16,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes batches with Arrow's buffer compression, as zstd frames. A buffer that is small or does
- * not shrink stays plain. Instances hold scratch memory and are pooled.
+ * Encodes batches with Arrow's buffer compression, as zstd frames or packed buffers. A buffer that
+ * is small or does not shrink stays plain. Instances hold scratch memory and are pooled.
  */
 public final class BatchCompressor {
-  private static final int MIN_COMPRESSED_BYTES = 256;
+  static final int MIN_COMPRESSED_BYTES = 256;
   private static final int ZSTD_LEVEL = 1;
 
   // Short values repeat in neighboring rows, and distant matches cost more than they save; see
@@ -41,59 +40,124 @@ public final class BatchCompressor {
   private static final BlockingDeque<BatchCompressor> IDLE_COMPRESSORS =
       new LinkedBlockingDeque<>(8);
 
-  private final ZstdCompressCtx generalCompressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-  private final NumberCompressor numberCompressor = new NumberCompressor();
+  private final ZstdCompressCtx zstdContext = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
   private byte[] plain = new byte[0];
   private byte[] compressed = new byte[0];
 
   private BatchCompressor() {}
 
-  /** Returns {@code rows} with each buffer compressed. */
-  public static EncodedBatch compressBatch(List<ColumnDefinition> definitions, RowBatch rows) {
-    BatchCompressor compressor =
-        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.pollFirst(), BatchCompressor::new);
+  /** Returns {@code rows} in {@code encoding}, which is not {@link BufferEncoding#PLAIN}. */
+  public static EncodedBatch compressBatch(
+      List<ColumnDefinition> definitions, RowBatch rows, BufferEncoding encoding) {
+    BatchCompressor compressor = acquireCompressor();
+    ColumnPacker packer =
+        encoding == BufferEncoding.PACKED
+            ? new ColumnPacker(sample -> compressor.compressBuffer(sample, true))
+            : null;
     List<EncodedColumn> columns = new ArrayList<>(definitions.size());
     for (int index = 0; index < definitions.size(); index++) {
       columns.add(
-          compressor.compressColumn(definitions.get(index).type(), rows.columns().get(index)));
+          compressor.compressColumn(
+              definitions.get(index).type(), rows.columns().get(index), packer));
     }
-    if (compressor.plain.length > MAX_RETAINED_COLUMN_BYTES
-        || !IDLE_COMPRESSORS.offerFirst(compressor)) {
-      compressor.generalCompressor.close();
-    }
+    compressor.releaseCompressor();
     return new EncodedBatch(rows.rowCount(), columns, true);
   }
 
-  private EncodedColumn compressColumn(ColumnType type, Column column) {
-    // The result overwrites the plain buffers, which start behind the room for all prefixes.
-    int prefixBytes = 3 * Long.BYTES * type.countNodes();
-    int capacity = prefixBytes + ColumnEncoder.getEncodedBytes(type, column);
+  /** Converts a compressed batch to {@link BufferEncoding#ZSTD}, and keeps its zstd frames. */
+  public static EncodedBatch replacePackedBuffers(EncodedBatch batch) {
+    BatchCompressor compressor = acquireCompressor();
+    List<EncodedColumn> columns = new ArrayList<>(batch.columns().size());
+    for (EncodedColumn column : batch.columns()) {
+      columns.add(compressor.transcodeColumn(column, batch.rowCount()));
+    }
+    compressor.releaseCompressor();
+    return new EncodedBatch(batch.rowCount(), columns, true);
+  }
+
+  private static BatchCompressor acquireCompressor() {
+    return Objects.requireNonNullElseGet(IDLE_COMPRESSORS.pollFirst(), BatchCompressor::new);
+  }
+
+  private void releaseCompressor() {
+    if (plain.length > MAX_RETAINED_COLUMN_BYTES || !IDLE_COMPRESSORS.offerFirst(this)) {
+      zstdContext.close();
+    }
+  }
+
+  private void reserveScratch(int capacity) {
     if (plain.length < capacity) {
       plain = new byte[capacity];
-      compressed = new byte[(int) Math.min(computeFrameBound(capacity), MAX_FRAME_BYTES)];
+      compressed = new byte[(int) Math.min(Zstd.compressBound(capacity), MAX_FRAME_BYTES)];
     }
+  }
+
+  private EncodedColumn compressColumn(
+      ColumnType type, Column column, @Nullable ColumnPacker packer) {
+    // The result overwrites the plain buffers, which start behind the room for all prefixes.
+    int prefixBytes = 3 * Long.BYTES * type.countNodes();
+    reserveScratch(prefixBytes + ColumnEncoder.getEncodedBytes(type, column));
     EncodedColumn encoded =
         ColumnEncoder.encodeColumn(type, column, ByteBuffer.wrap(plain).position(prefixBytes));
     ByteBuffer output = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
     int[] lengths = new int[encoded.bufferLengths().length];
+    byte[][] packed =
+        packer == null
+            ? new byte[lengths.length][]
+            : packer.packColumn(encoded, ArrowTypes.toArrowField("", type, true));
     for (int index = 0; index < lengths.length; index++) {
       ByteBuffer input = encoded.getBuffer(index);
-      int length = input.remaining();
-      if (length == 0) {
-        continue;
-      }
       int start = output.position();
-      int frameBytes =
-          length < MIN_COMPRESSED_BYTES
-              ? length
-              : compressBuffer(type, column, index, input.arrayOffset(), length);
-      if (frameBytes < length) {
-        output.putLong(length).put(compressed, 0, frameBytes);
+      if (packed[index] == null) {
+        writeBuffer(input, column.rowCount(), output);
       } else {
-        output.putLong(BufferCompression.NOT_COMPRESSED).put(plain, input.arrayOffset(), length);
+        output.putLong(PackedFormat.convertPrefix(input.remaining())).put(packed[index]);
       }
       lengths[index] = EncodedColumn.finishBuffer(output, start);
     }
+    return new EncodedColumn(
+        encoded.nullCount(), takeOutput(output), lengths, encoded.childNodes());
+  }
+
+  private EncodedColumn transcodeColumn(EncodedColumn stored, int rowCount) {
+    byte[][] unpacked = ColumnUnpacker.unpackBuffers(stored);
+    int[] lengths = stored.bufferLengths().clone();
+    int capacity = 0;
+    for (int index = 0; index < lengths.length; index++) {
+      capacity +=
+          EncodedColumn.padLength(
+              unpacked[index] == null ? lengths[index] : Long.BYTES + unpacked[index].length);
+    }
+    reserveScratch(capacity);
+    ByteBuffer output = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
+    for (int index = 0; index < lengths.length; index++) {
+      int start = output.position();
+      if (unpacked[index] == null) {
+        output.put(stored.getBuffer(index));
+      } else {
+        writeBuffer(ByteBuffer.wrap(unpacked[index]), rowCount, output);
+      }
+      lengths[index] = EncodedColumn.finishBuffer(output, start);
+    }
+    return new EncodedColumn(stored.nullCount(), takeOutput(output), lengths, stored.childNodes());
+  }
+
+  /** Writes {@code input} as a zstd frame or plain, or nothing if it is empty. */
+  private void writeBuffer(ByteBuffer input, int rowCount, ByteBuffer output) {
+    int length = input.remaining();
+    int frameBytes =
+        length < MIN_COMPRESSED_BYTES
+            ? length
+            : compressBuffer(input, length / rowCount <= MAX_SHORT_VALUE_BYTES);
+    if (frameBytes < length) {
+      output.putLong(length).put(compressed, 0, frameBytes);
+    } else if (length > 0) {
+      output.putLong(BufferCompression.NOT_COMPRESSED).put(input);
+    }
+  }
+
+  /** Returns the content of {@code output}, a view of {@link #plain}, for use after this call. */
+  private ByteBuffer takeOutput(ByteBuffer output) {
     ByteBuffer bytes;
     if (output.position() > Math.max(MAX_FRAME_BYTES, plain.length / 4)) {
       bytes = output.slice(0, output.position());
@@ -102,50 +166,28 @@ public final class BatchCompressor {
     } else {
       bytes = ByteBuffer.wrap(Arrays.copyOf(plain, output.position()));
     }
-    return new EncodedColumn(encoded.nullCount(), bytes, lengths, encoded.childNodes());
-  }
-
-  private static long computeFrameBound(int length) {
-    return Zstd.compressBound(length) + NumberCompressor.MAX_OVERHEAD_BYTES;
+    return bytes;
   }
 
   /**
-   * Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the size of the
-   * frame in {@link #compressed}, or at least {@code length} if the buffer stays plain.
+   * Compresses the heap buffer {@code input} into {@link #compressed}. Returns the size of the
+   * frame, or that of {@code input} if the frame does not fit.
    */
-  private int compressBuffer(
-      ColumnType type, Column column, int bufferIndex, int from, int length) {
-    int rowCount = column.rowCount();
-    int valueBytes = length / rowCount;
-    int frameBytes = NumberCompressor.UNSUITABLE;
-    if (bufferIndex == 1
-        && valueBytes >= Integer.BYTES
-        && computeFrameBound(length) <= compressed.length) {
-      if (column instanceof LongColumn longs) {
-        frameBytes =
-            numberCompressor.compressValues(longs.values(), rowCount, valueBytes, compressed, 0);
-      } else if (!type.hasFixedLength() && !type.isNested()) {
-        frameBytes =
-            numberCompressor.compressOffsets(
-                ((BytesColumn) column).offsets(), rowCount + 1, compressed, 0);
-      }
-    }
-    if (frameBytes != NumberCompressor.UNSUITABLE) {
-      return frameBytes == NumberCompressor.INCOMPRESSIBLE ? length : frameBytes;
-    }
-    boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
+  private int compressBuffer(ByteBuffer input, boolean hasShortValues) {
+    int length = input.remaining();
     try {
-      return generalCompressor
+      return zstdContext
           .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
           .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0)
-          .compressByteArray(compressed, 0, compressed.length, plain, from, length);
+          .compressByteArray(
+              compressed, 0, compressed.length, input.array(), input.arrayOffset(), length);
     } catch (ZstdException e) {
       if (e.getErrorCode() != Zstd.errDstSizeTooSmall()) {
         throw e;
       }
       // A context refuses new parameters in an unfinished frame.
-      generalCompressor.reset();
-      generalCompressor.setLevel(ZSTD_LEVEL);
+      zstdContext.reset();
+      zstdContext.setLevel(ZSTD_LEVEL);
       return length;
     }
   }

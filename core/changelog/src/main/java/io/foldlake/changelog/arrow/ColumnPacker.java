@@ -3,97 +3,100 @@ package io.foldlake.changelog.arrow;
 import io.foldlake.common.packing.BufferPacker;
 import io.foldlake.common.packing.PackedFormat;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.arrow.flatbuf.CompressionType;
+import java.util.function.ToIntFunction;
 import org.apache.arrow.vector.BufferLayout;
 import org.apache.arrow.vector.TypeLayout;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the buffers of compressed columns by packed ones, where those are smaller. Not
- * thread-safe.
+ * Packs the buffers of plain columns, except those that zstd shrinks more. See
+ * journal/packed-changelog.md. Not thread-safe.
  */
-public final class ColumnPacker {
-  /** The time to choose an encoding exceeds that of sending a smaller buffer. */
-  public static final int MIN_STORED_BYTES = 512;
+final class ColumnPacker {
+  /** A buffer that packing shrinks by this factor is not compared with zstd. */
+  private static final int SUFFICIENT_RATIO = 3;
+
+  private static final int SAMPLE_BYTES = 4 << 10;
 
   private final BufferPacker packer = new BufferPacker();
+  private final ToIntFunction<ByteBuffer> sampleCompressor;
+
+  /** {@code sampleCompressor} returns the size of a buffer as a zstd frame. */
+  ColumnPacker(ToIntFunction<ByteBuffer> sampleCompressor) {
+    this.sampleCompressor = sampleCompressor;
+  }
 
   /**
-   * Returns {@code stored}, a compressed column of {@code field}, packed; or null if no smaller.
+   * Returns for each buffer of {@code plain} its packed content without the prefix, or null if it
+   * is not packed. The packed buffers of one field are smaller in sum than their plain ones.
    */
-  public @Nullable EncodedColumn packColumn(EncodedColumn stored, ArrowField field) {
-    ByteBuffer[] buffers = new ByteBuffer[stored.bufferLengths().length];
-    Arrays.setAll(buffers, stored::getBuffer);
-    packBuffers(field, buffers, 0);
-    int[] lengths = Arrays.stream(buffers).mapToInt(ByteBuffer::remaining).toArray();
-    int sizeBytes = Arrays.stream(lengths).map(EncodedColumn::padLength).sum();
-    // A column that is mostly unchanged is not worth a second copy in memory.
-    if (sizeBytes > stored.bytes().remaining() - stored.bytes().remaining() / 16) {
-      return null;
-    }
-    ByteBuffer output = ByteBuffer.allocate(sizeBytes);
-    for (ByteBuffer buffer : buffers) {
-      int start = output.position();
-      EncodedColumn.finishBuffer(output.put(buffer), start);
-    }
-    return new EncodedColumn(stored.nullCount(), output.flip(), lengths, stored.childNodes());
+  byte[][] packColumn(EncodedColumn plain, ArrowField field) {
+    byte[][] packed = new byte[plain.bufferLengths().length][];
+    packField(plain, field, 0, packed);
+    return packed;
   }
 
   /** Packs the buffers of a field and its descendants, and returns the index after them. */
-  private int packBuffers(ArrowField field, ByteBuffer[] buffers, int firstIndex) {
+  private int packField(EncodedColumn plain, ArrowField field, int firstIndex, byte[][] packed) {
     List<BufferLayout> layouts = TypeLayout.getTypeLayout(field.type()).getBufferLayouts();
     // Buffer 0 is the validity, 1 holds values or offsets, and 2 the data of strings.
     int valueBytes = layouts.size() < 2 ? 0 : layouts.get(1).getTypeBitWidth() / Byte.SIZE;
     if (valueBytes > 0) {
-      packValues(buffers, firstIndex + 1, valueBytes, layouts.size() > 2);
+      packValues(plain, firstIndex + 1, valueBytes, layouts.size() > 2, packed);
     }
     int nextIndex = firstIndex + layouts.size();
     for (ArrowField child : field.children()) {
-      nextIndex = packBuffers(child, buffers, nextIndex);
+      nextIndex = packField(plain, child, nextIndex, packed);
     }
     return nextIndex;
   }
 
-  private void packValues(ByteBuffer[] buffers, int index, int valueBytes, boolean hasData) {
-    int valuesBytes = buffers[index].remaining();
-    int dataBytes = hasData ? buffers[index + 1].remaining() : 0;
-    if (valuesBytes + dataBytes < MIN_STORED_BYTES) {
+  private void packValues(
+      EncodedColumn plain, int index, int valueBytes, boolean hasData, byte[][] packed) {
+    ByteBuffer buffer = plain.getBuffer(index);
+    if (buffer.remaining() < BatchCompressor.MIN_COMPRESSED_BYTES
+        || buffer.remaining() / valueBytes > PackedFormat.MAX_VALUE_COUNT) {
       return;
     }
-    byte[] plain = decompressBuffer(buffers[index]);
-    if (plain.length / valueBytes > PackedFormat.MAX_VALUE_COUNT) {
-      return;
+    byte[] values = copyBytes(buffer);
+    if (hasData && plain.bufferLengths()[index + 1] > 0) {
+      ByteBuffer data = plain.getBuffer(index + 1);
+      byte[] strings = packer.packStrings(values, () -> copyBytes(data));
+      // Beside compressed data, packed offsets take about a byte for each string.
+      if (strings != null
+          && isSmallest(
+              strings.length, values.length + data.remaining(), data, values.length / valueBytes)) {
+        packed[index] = strings;
+        packed[index + 1] = new byte[0];
+        return;
+      }
     }
-    byte[] strings =
-        hasData ? packer.packStrings(plain, () -> decompressBuffer(buffers[index + 1])) : null;
-    // Below half of the stored data, the alternative of packing only the offsets is not tried.
-    if (strings == null || 2 * strings.length > dataBytes) {
-      ByteBuffer values = addPrefix(plain.length, packer.packValues(plain, valueBytes));
-      buffers[index] = values.remaining() < valuesBytes ? values : buffers[index];
-    }
-    if (strings != null
-        && 2 * Long.BYTES + strings.length < buffers[index].remaining() + dataBytes) {
-      int plainDataBytes =
-          ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN).getInt(plain.length - valueBytes);
-      buffers[index] = addPrefix(plain.length, strings);
-      buffers[index + 1] = addPrefix(plainDataBytes, new byte[0]);
+    byte[] numbers = packer.packValues(values, valueBytes);
+    if (isSmallest(numbers.length, values.length, buffer, 0)) {
+      packed[index] = numbers;
     }
   }
 
-  private static byte[] decompressBuffer(ByteBuffer buffer) {
-    return BufferCompression.decompressBuffer(
-            CompressionType.ZSTD, ByteRange.wrapBuffer(buffer), _ -> {})
-        .copyToArray();
+  /**
+   * Returns whether {@code packedBytes} is less than {@code plainBytes}, and than the estimated
+   * frame of {@code compressible} plus {@code extraBytes}.
+   */
+  private boolean isSmallest(
+      int packedBytes, int plainBytes, ByteBuffer compressible, int extraBytes) {
+    if (packedBytes <= plainBytes / SUFFICIENT_RATIO) {
+      return true;
+    }
+    if (EncodedColumn.padLength(packedBytes) >= plainBytes) {
+      return false;
+    }
+    int sampleBytes = Math.min(SAMPLE_BYTES, compressible.remaining());
+    long frameBytes = sampleCompressor.applyAsInt(compressible.slice(0, sampleBytes));
+    return packedBytes <= frameBytes * compressible.remaining() / sampleBytes + extraBytes;
   }
 
-  private static ByteBuffer addPrefix(int plainBytes, byte[] packed) {
-    return ByteBuffer.allocate(Long.BYTES + packed.length)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putLong(PackedFormat.convertPrefix(plainBytes))
-        .put(packed)
-        .flip();
+  private static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(0, bytes);
+    return bytes;
   }
 }

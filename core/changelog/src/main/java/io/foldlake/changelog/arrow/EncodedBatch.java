@@ -2,7 +2,6 @@ package io.foldlake.changelog.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -64,15 +63,30 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
     return bodyBytes;
   }
 
+  /** Returns whether a reader that accepts {@code encoding} can read the batch. */
+  public boolean isReadableAs(BufferEncoding encoding) {
+    return !isCompressed
+        || encoding == BufferEncoding.PACKED
+        || (encoding == BufferEncoding.ZSTD && !hasPackedBuffer());
+  }
+
+  private boolean hasPackedBuffer() {
+    for (EncodedColumn column : columns) {
+      for (int index = 0; index < column.bufferLengths().length; index++) {
+        if (column.isPacked(index)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns about the heap that one column takes once it is decoded, without decoding it. */
   public long estimateDecodedBytes(int columnIndex) {
     EncodedColumn column = columns.get(columnIndex);
-    ByteBuffer bytes = column.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
     long plainBytes = 0;
-    int offset = 0;
-    for (int length : column.bufferLengths()) {
-      plainBytes += isCompressed && length > 0 ? Math.max(length, bytes.getLong(offset)) : length;
-      offset += EncodedColumn.padLength(length);
+    for (int index = 0; index < column.bufferLengths().length; index++) {
+      plainBytes += isCompressed ? column.getPlainBytes(index) : column.bufferLengths()[index];
     }
     long valueCount = rowCount;
     for (int index = 0; index < column.childNodes().length; index += 2) {
@@ -85,7 +99,12 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
   public ArrowArray readArray(int columnIndex, ArrowField field) {
     EncodedColumn column = columns.get(columnIndex);
     List<ByteRange> buffers = new ArrayList<>();
+    byte[][] unpacked = isCompressed ? ColumnUnpacker.unpackBuffers(column) : null;
     for (int index = 0; index < column.bufferLengths().length; index++) {
+      if (unpacked != null && unpacked[index] != null) {
+        buffers.add(ByteRange.wrapBuffer(ByteBuffer.wrap(unpacked[index])));
+        continue;
+      }
       ByteRange buffer = ByteRange.wrapBuffer(column.getBuffer(index));
       buffers.add(
           isCompressed

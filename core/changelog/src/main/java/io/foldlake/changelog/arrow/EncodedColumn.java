@@ -1,6 +1,8 @@
 package io.foldlake.changelog.arrow;
 
+import io.foldlake.common.packing.PackedFormat;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * One column of an Arrow record batch body. Its buffers follow each other in {@code bytes}, each
@@ -30,6 +32,26 @@ public record EncodedColumn(
       output.put((byte) 0);
     }
     return length;
+  }
+
+  /** Returns whether a buffer of a compressed column is packed. */
+  boolean isPacked(int bufferIndex) {
+    return getPrefix(bufferIndex) < BufferCompression.NOT_COMPRESSED;
+  }
+
+  /** Returns the size of a buffer of a compressed column after decompression. */
+  long getPlainBytes(int bufferIndex) {
+    long prefix = getPrefix(bufferIndex);
+    if (prefix == BufferCompression.NOT_COMPRESSED) {
+      return (long) bufferLengths[bufferIndex] - Long.BYTES;
+    }
+    return prefix < 0 ? PackedFormat.convertPrefix(prefix) : prefix;
+  }
+
+  private long getPrefix(int bufferIndex) {
+    return bufferLengths[bufferIndex] == 0
+        ? 0
+        : getBuffer(bufferIndex).order(ByteOrder.LITTLE_ENDIAN).getLong(0);
   }
 
   ByteBuffer getBuffer(int bufferIndex) {

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.BatchCompressor;
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.changelog.arrow.ColumnEncoder;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
@@ -24,7 +25,6 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.arrow.flight.grpc.AddWritableBuffer;
@@ -49,7 +49,7 @@ public final class BatchSender {
   private final FlightCall call;
   private final DirectMemory pool;
   private final List<ColumnDefinition> columns;
-  private boolean isCompressing;
+  private BufferEncoding encoding = BufferEncoding.PLAIN;
 
   /** Sends the schema. */
   public BatchSender(
@@ -77,9 +77,9 @@ public final class BatchSender {
         0, columns.stream().map(column -> Columns.createNulls(column.type(), 0)).toList());
   }
 
-  /** Makes {@link #sendRows} compress batches, except small ones. */
-  public void enableCompression() {
-    isCompressing = true;
+  /** Sets the encoding that {@link #sendRows} gives batches, except small ones. */
+  public void setEncoding(BufferEncoding encoding) {
+    this.encoding = encoding;
   }
 
   public void sendMetadata(byte[] metadata) {
@@ -111,8 +111,8 @@ public final class BatchSender {
           ColumnEncoder.encodeBatch(columns, rows, ByteBuffer.allocate(sizeBytes)), metadata);
       return;
     }
-    if (isCompressing) {
-      sendCopiedBatch(BatchCompressor.compressBatch(columns, rows), metadata);
+    if (encoding != BufferEncoding.PLAIN) {
+      sendCopiedBatch(BatchCompressor.compressBatch(columns, rows, encoding), metadata);
       return;
     }
     ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
@@ -127,12 +127,7 @@ public final class BatchSender {
    * Sends a batch whose columns are views of {@code memory}, which is retained until they are
    * written.
    */
-  void sendBatch(EncodedBatch batch, ByteBuf memory, byte @Nullable [] metadata) {
-    sendBatch(batch, Collections.nCopies(batch.columns().size(), memory), metadata);
-  }
-
-  /** Sends a batch whose columns are each a view of their element of {@code memories}. */
-  public void sendBatch(EncodedBatch batch, List<ByteBuf> memories, byte @Nullable [] metadata) {
+  public void sendBatch(EncodedBatch batch, ByteBuf memory, byte @Nullable [] metadata) {
     if (batch.getBodyBytes() <= MAX_COPIED_BYTES) {
       sendCopiedBatch(batch, metadata);
       return;
@@ -141,7 +136,7 @@ public final class BatchSender {
     try {
       ByteBuffer prefix = encodePrefix(batch, metadata, 0).flip();
       message.addComponent(true, pool.allocateBuffer(prefix.remaining()).writeBytes(prefix));
-      addBodySlices(message, batch, memories);
+      addBodySlices(message, batch, memory);
       call.sendMessage(new ZeroCopyMessage(message), message.readableBytes());
     } finally {
       message.release();
@@ -149,8 +144,8 @@ public final class BatchSender {
   }
 
   /** A message of known length shares one buffer and one frame with gRPC's own prefix. */
-  public @SuppressWarnings("ByteBufferBackingArray") // encodePrefix allocates the buffer.
-  void sendCopiedBatch(EncodedBatch batch, byte @Nullable [] metadata) {
+  @SuppressWarnings("ByteBufferBackingArray") // encodePrefix allocates the buffer.
+  private void sendCopiedBatch(EncodedBatch batch, byte @Nullable [] metadata) {
     ByteBuffer message = encodePrefix(batch, metadata, batch.getBodyBytes());
     for (EncodedColumn column : batch.columns()) {
       message.put(column.bytes().duplicate());
@@ -181,26 +176,20 @@ public final class BatchSender {
     return message;
   }
 
-  /** Adds one slice for each run of columns that are adjacent in one of {@code memories}. */
-  private static void addBodySlices(
-      CompositeByteBuf message, EncodedBatch batch, List<ByteBuf> memories) {
-    for (int index = 0; index < memories.size(); ) {
-      ByteBuf memory = memories.get(index);
-      long startAddress = getAddress(batch.columns().get(index).bytes());
+  /** Adds one slice for each run of columns that are adjacent in {@code memory}. */
+  private static void addBodySlices(CompositeByteBuf message, EncodedBatch batch, ByteBuf memory) {
+    List<EncodedColumn> columns = batch.columns();
+    long memoryAddress = getAddress(memory.nioBuffer());
+    for (int index = 0; index < columns.size(); ) {
+      long startAddress = getAddress(columns.get(index).bytes());
       int length = 0;
       do {
-        length += batch.columns().get(index++).bytes().remaining();
-      } while (index < memories.size()
-          && isSameMemory(memories.get(index), memory)
-          && getAddress(batch.columns().get(index).bytes()) == startAddress + length);
-      int start = Math.toIntExact(startAddress - getAddress(memory.nioBuffer()));
-      message.addComponent(true, memory.retainedSlice(start, length));
+        length += columns.get(index++).bytes().remaining();
+      } while (index < columns.size()
+          && getAddress(columns.get(index).bytes()) == startAddress + length);
+      message.addComponent(
+          true, memory.retainedSlice(Math.toIntExact(startAddress - memoryAddress), length));
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the content.
-  private static boolean isSameMemory(ByteBuf first, ByteBuf second) {
-    return first == second;
   }
 
   private static long getAddress(ByteBuffer buffer) {

@@ -172,6 +172,10 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
     workClass = newClass;
   }
 
+  public WorkClass getWorkClass() {
+    return workClass;
+  }
+
   void setTable(NamedTable newTable) {
     table = newTable;
   }

@@ -25,7 +25,7 @@ public final class GatewayCounters {
   public final LongAdder lookedUpKeys = addCounter("gateway_looked_up_keys");
   public final LongAdder sentChanges = addCounter("gateway_sent_changes");
   public final LongAdder fetchedChangelogBytes = addCounter("gateway_fetched_changelog_bytes");
-  public final LongAdder packedChangelogBytes = addCounter("gateway_packed_changelog_bytes");
+  public final LongAdder convertedChangelogBytes = addCounter("gateway_converted_changelog_bytes");
   public final LongAdder cachedChangelogBytes = addCounter("gateway_cached_changelog_bytes");
   public final LatencyHistogram deliveryLatency = new LatencyHistogram();
 

@@ -2,18 +2,12 @@ package io.foldlake.gateway.changes;
 
 import static io.foldlake.gateway.call.JsonRequest.buildObject;
 
-import io.foldlake.changelog.ChangeColumns;
 import io.foldlake.changelog.ChangeFilter;
-import io.foldlake.changelog.ChangelogBatch;
-import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
-import io.foldlake.gateway.arrow.BatchSender;
 import io.foldlake.gateway.call.FlightCall;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
@@ -22,21 +16,14 @@ import io.foldlake.gateway.changes.ChangelogCache.Entry;
 import io.foldlake.gateway.changes.ChangelogCache.Loader;
 import io.foldlake.gateway.filter.ColumnBinding;
 import io.foldlake.runtime.Futures;
-import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
-import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.Base64;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves {@code changes}. Snapshots pass through two bounded stages of read-ahead, first the
  * listing of their segments and then the segments' content; both are shared through {@link
- * ChangelogCache}.
+ * ChangelogCache}. {@link ChangeSender} sends their batches.
  */
 public final class ChangeSource implements MessageSource {
   /** A reader that is this many snapshots behind is lagging. */
@@ -52,12 +39,6 @@ public final class ChangeSource implements MessageSource {
 
   private static final int READ_AHEAD_LISTING_COUNT = 8;
   private static final int READ_AHEAD_SEGMENT_COUNT = 48;
-
-  /** What a listing and a parsed segment are assumed to hold on the heap. */
-  private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
-
-  /** A converted batch is decoded, selected, encoded and copied into its message. */
-  private static final int COPY_COUNT = 4;
 
   private record ListingKey(
       String tableId, long recoveryCount, long snapshotId, FileSelection files) {}
@@ -68,17 +49,13 @@ public final class ChangeSource implements MessageSource {
   private record SnapshotChanges(
       List<ChangelogSegment> segments, @Nullable TableSchema newSchema, long timestampMillis) {}
 
-  /**
-   * A segment to send; {@code content} is null for a snapshot without selected changes, and {@code
-   * packedColumns} unless this stream counts as one of their readers.
-   */
+  /** A segment to send; {@code content} is null for a snapshot without selected changes. */
   private record Delivery(
       long snapshotId,
       boolean endsSnapshot,
       int fileFirstBucket,
       @Nullable TableSchema newSchema,
-      @Nullable Entry<ChangelogSegment.Content> content,
-      @Nullable PackedColumns packedColumns) {}
+      @Nullable Entry<ChangelogSegment.Content> content) {}
 
   private final GatewayContext context;
   private final ChangelogCache cache;
@@ -91,13 +68,9 @@ public final class ChangeSource implements MessageSource {
   private final long schemaSnapshotId;
 
   private final ChangeFilter filter;
-  private final List<ColumnDefinition> columns;
   private final FileSelection files;
-  private final boolean allowsCompression;
-  private final boolean acceptsPacking;
   private final long endSnapshotId;
-  private final @Nullable CommitTimeColumn commitTime;
-  private final BatchSender sender;
+  private final ChangeSender sender;
   private final DeliveryTimer timer;
   private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<ChangelogSegment> unrequestedSegments = new ArrayDeque<>();
@@ -106,10 +79,6 @@ public final class ChangeSource implements MessageSource {
   private long latestSnapshotId;
   private long listedSnapshotId;
   private int nextBatchIndex;
-  private boolean isDecoding;
-
-  /** The batch that is being sent in several messages. */
-  private ChangeFilter.@Nullable Selection unsentChanges;
 
   public ChangeSource(
       GatewayContext context, ChangelogCache cache, FlightCall call, JsonRequest request) {
@@ -135,7 +104,6 @@ public final class ChangeSource implements MessageSource {
     this.table = context.openTable(call, request);
     this.timer = new DeliveryTimer(context.counters().deliveryLatency, table::getClusterTimeMillis);
     this.skipsUnchangedUpdates = request.getFlag("skip_unchanged_updates");
-    this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
     TableState state = table.readHead().state();
     state.checkPosition(request.findString("table_id"), afterSnapshotId);
@@ -156,22 +124,25 @@ public final class ChangeSource implements MessageSource {
                 filter.listUsedColumns(),
                 request.getFlag("row_masks"))
             .restrictToKeys(streamed, filter.filters());
-    this.acceptsPacking = request.getFlag("packed") && allowsCompression && filter.isEmpty();
-    this.commitTime = request.getFlag("commit_time") ? new CommitTimeColumn(table) : null;
-    this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
     this.sender =
-        new BatchSender(
+        new ChangeSender(
+            context,
+            cache,
             call,
-            context.memory(),
-            commitTime == null ? columns : ChangeColumns.appendCommitTime(columns),
+            table,
+            new ChangeSender.Options(
+                files, filter, parseEncoding(request), request.getFlag("commit_time")),
             Map.of(
                 "table_id",
                 table.getTableId(),
                 ColumnBinding.SCHEMA_SNAPSHOT_ID,
                 Long.toString(naming.getSchemaSnapshotId())));
-    if (allowsCompression) {
-      sender.enableCompression();
-    }
+  }
+
+  private static BufferEncoding parseEncoding(JsonRequest request) {
+    BufferEncoding compressed =
+        request.getFlag("packed") ? BufferEncoding.PACKED : BufferEncoding.ZSTD;
+    return request.getFlag("uncompressed") ? BufferEncoding.PLAIN : compressed;
   }
 
   private ChangeFilter createFilter(TableSchema schema) {
@@ -186,7 +157,7 @@ public final class ChangeSource implements MessageSource {
     requestSegments();
     Delivery delivery = deliveries.peekFirst();
     if (delivery != null) {
-      call.setWorkClass(getWorkClass(delivery));
+      call.setWorkClass(ChangelogCache.getWorkClass(isLive(delivery.snapshotId())));
       return sendDelivery(delivery);
     }
     if (listings.isEmpty()) {
@@ -202,9 +173,7 @@ public final class ChangeSource implements MessageSource {
 
   @Override
   public void close() {
-    if (isDecoding) {
-      cache.getDecodedColumns().addReaders(-1);
-    }
+    sender.releaseEntries();
     if (newerSnapshot != null) {
       newerSnapshot.cancel(false);
     }
@@ -233,15 +202,18 @@ public final class ChangeSource implements MessageSource {
           cache.acquireEntry(
               new ListingKey(table.getTableId(), table.getRecoveryCount(), snapshotId, files),
               isLive(snapshotId),
-              new Loader<>(
-                  // Commits and lookups share the manifests that a listing loads.
-                  WorkClass.INTERACTIVE,
-                  ENTRY_OVERHEAD_BYTES,
-                  () -> listChanges(snapshotId),
-                  _ -> ENTRY_OVERHEAD_BYTES,
-                  _ -> {}));
+              new Loader<>(() -> 0, () -> startListing(snapshotId), _ -> 0, _ -> {}));
       listings.addLast(new Listing(snapshotId, changes));
     }
+  }
+
+  /** Needs no task for a snapshot whose files the committer has pushed. */
+  private CompletableFuture<SnapshotChanges> startListing(long snapshotId) {
+    SnapshotChanges changes = NonBlocking.tryRun(() -> listChanges(snapshotId));
+    // Commits and lookups share the manifests that a listing loads, so its class is never BULK.
+    return changes == null
+        ? context.scheduler().submit(WorkClass.INTERACTIVE, () -> listChanges(snapshotId))
+        : CompletableFuture.completedFuture(changes);
   }
 
   private SnapshotChanges listChanges(long snapshotId) {
@@ -266,20 +238,13 @@ public final class ChangeSource implements MessageSource {
           return;
         }
         ChangelogSegment segment = unrequestedSegments.removeFirst();
-        Entry<ChangelogSegment.Content> content = acquireContent(segment);
-        PackedColumns packedColumns = null;
-        if (acceptsPacking && files.includesBuckets(segment.key().buckets())) {
-          packedColumns = content.getPackedColumns();
-          packedColumns.addReaders(columns, 1);
-        }
         deliveries.addLast(
             new Delivery(
                 segment.snapshotId(),
                 unrequestedSegments.isEmpty(),
                 segment.file().getFirstBucket(),
                 null,
-                content,
-                packedColumns));
+                acquireContent(segment)));
       } else if (!listings.isEmpty()
           && listings.getFirst().changes().getValue().state() == Future.State.SUCCESS) {
         Listing listing = listings.removeFirst();
@@ -289,7 +254,7 @@ public final class ChangeSource implements MessageSource {
         unrequestedSegments.addAll(changes.segments());
         if (changes.segments().isEmpty()) {
           deliveries.addLast(
-              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null, null));
+              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null));
         }
       } else {
         return;
@@ -298,7 +263,7 @@ public final class ChangeSource implements MessageSource {
   }
 
   private boolean canReadAhead(ChangelogSegment segment) {
-    long heldBytes = (long) segment.estimateSizeBytes() + ENTRY_OVERHEAD_BYTES;
+    long heldBytes = (long) segment.estimateSizeBytes() + ChangelogCache.ENTRY_OVERHEAD_BYTES;
     for (Delivery delivery : deliveries) {
       heldBytes += delivery.content() == null ? 0 : delivery.content().getSizeBytes();
     }
@@ -311,24 +276,16 @@ public final class ChangeSource implements MessageSource {
         segment.key(),
         isLive,
         new Loader<>(
-            isLive ? WorkClass.INTERACTIVE : WorkClass.BULK,
-            (long) segment.estimateSizeBytes() + ENTRY_OVERHEAD_BYTES,
-            () -> loadContent(segment, isLive),
-            content -> (long) content.memory().capacity() + ENTRY_OVERHEAD_BYTES,
+            segment::estimateSizeBytes,
+            () -> cache.submitLoad(isLive, () -> loadContent(segment)),
+            content -> content.memory().capacity(),
             content -> content.memory().release()));
   }
 
-  private ChangelogSegment.Content loadContent(ChangelogSegment segment, boolean isLive) {
-    if (!isLive) {
-      context.scheduler().getCommitGate().awaitTurn();
-    }
+  private ChangelogSegment.Content loadContent(ChangelogSegment segment) {
     ChangelogSegment.Content content = segment.loadContent(context.memory());
     context.counters().fetchedChangelogBytes.add(content.memory().capacity());
     return content;
-  }
-
-  private WorkClass getWorkClass(Delivery delivery) {
-    return isLive(delivery.snapshotId()) ? WorkClass.INTERACTIVE : WorkClass.BULK;
   }
 
   private boolean isLive(long snapshotId) {
@@ -348,39 +305,56 @@ public final class ChangeSource implements MessageSource {
     }
     ChangelogSegment.Content content = entry == null ? null : Futures.join(entry.getValue());
     int batchCount = content == null ? 0 : content.batches().size();
-    if (content != null && batchCount > 0 && delivery.packedColumns() != null) {
-      CompletableFuture<?> packing =
-          delivery
-              .packedColumns()
-              .requestPacking(
-                  context,
-                  getWorkClass(delivery),
-                  content.memory(),
-                  content.batches().get(nextBatchIndex));
-      if (packing != null) {
-        return packing;
+    if (content != null && batchCount > 0) {
+      CompletableFuture<?> pending =
+          sender.sendChanges(getBatch(delivery, content, nextBatchIndex));
+      if (pending != null) {
+        convertLaterBatches();
+        return pending;
       }
+    } else if (delivery.endsSnapshot()) {
+      sender.sendEndOfSnapshot(delivery.snapshotId());
     }
-    boolean isLastBatch = nextBatchIndex >= batchCount - 1;
-    boolean endsSnapshot = isLastBatch && delivery.endsSnapshot();
-    boolean isSent =
-        content != null
-            && batchCount > 0
-            && sendChanges(content, content.batches().get(nextBatchIndex), delivery, endsSnapshot);
-    if (unsentChanges != null) {
-      return READY;
-    }
-    if (!isSent && endsSnapshot) {
-      sender.sendMetadata(BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId()));
-    }
-    if (endsSnapshot) {
-      timer.finishSnapshot(delivery.snapshotId());
-    }
-    nextBatchIndex = isLastBatch ? 0 : nextBatchIndex + 1;
-    if (isLastBatch) {
+    if (++nextBatchIndex >= batchCount) {
+      if (delivery.endsSnapshot()) {
+        timer.finishSnapshot(delivery.snapshotId());
+      }
+      nextBatchIndex = 0;
       releaseDelivery(deliveries.removeFirst());
     }
     return READY;
+  }
+
+  private ChangeSender.StoredBatch getBatch(
+      Delivery delivery, ChangelogSegment.Content content, int batchIndex) {
+    return new ChangeSender.StoredBatch(
+        content.batches().get(batchIndex),
+        content.memory(),
+        delivery.snapshotId(),
+        delivery.fileFirstBucket(),
+        delivery.endsSnapshot() && batchIndex == content.batches().size() - 1,
+        isLive(delivery.snapshotId()));
+  }
+
+  /** Offers the sender the loaded batches that follow the next one. */
+  private void convertLaterBatches() {
+    int firstIndex = nextBatchIndex + 1;
+    for (Delivery delivery : deliveries) {
+      Entry<ChangelogSegment.Content> entry = delivery.content();
+      if (entry == null) {
+        continue;
+      }
+      if (entry.getValue().state() != Future.State.SUCCESS) {
+        return;
+      }
+      ChangelogSegment.Content content = entry.getValue().resultNow();
+      for (int index = firstIndex; index < content.batches().size(); index++) {
+        if (!sender.convertAhead(getBatch(delivery, content, index))) {
+          return;
+        }
+      }
+      firstIndex = 0;
+    }
   }
 
   /**
@@ -399,123 +373,7 @@ public final class ChangeSource implements MessageSource {
     }
   }
 
-  /**
-   * Sends the selected changes of a batch, and returns false if there are none. Decoding needs a
-   * task.
-   */
-  private boolean sendChanges(
-      ChangelogSegment.Content content,
-      ChangelogBatch batch,
-      Delivery delivery,
-      boolean endsSnapshot) {
-    if (unsentChanges != null) {
-      NonBlocking.checkBlockingAllowed();
-      sendNextRows(batch, unsentChanges, delivery, endsSnapshot);
-      return true;
-    }
-    int rowCount = batch.countChanges(files.buckets());
-    ChangeFilter.Selection selection = null;
-    if (rowCount > 0 && !filter.isEmpty()) {
-      NonBlocking.checkBlockingAllowed();
-      selection = selectChanges(batch);
-      rowCount = selection.getRowCount();
-    }
-    if (rowCount == 0) {
-      return false;
-    }
-    boolean isWhole = rowCount == batch.countChanges();
-    EncodedBatch stored = isWhole && allowsCompression ? batch.selectStoredColumns(columns) : null;
-    List<ByteBuf> memories = Collections.nCopies(columns.size(), content.memory());
-    if (stored != null && delivery.packedColumns() != null) {
-      PackedColumns.BatchView packed =
-          delivery.packedColumns().replaceColumns(batch, columns, stored, content.memory());
-      stored = packed.batch();
-      memories = packed.memories();
-    }
-    if (stored != null && commitTime == null) {
-      sender.sendBatch(
-          stored, memories, encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
-    } else if (stored != null && commitTime != null && stored.isCompressed()) {
-      sender.sendCopiedBatch(
-          commitTime.appendColumn(stored, delivery.snapshotId()),
-          encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
-    } else {
-      NonBlocking.checkBlockingAllowed();
-      sendNextRows(
-          batch, selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
-    }
-    context.counters().sentChanges.add(rowCount);
-    return true;
-  }
-
-  private void sendNextRows(
-      ChangelogBatch batch,
-      ChangeFilter.Selection selection,
-      Delivery delivery,
-      boolean endsSnapshot) {
-    if (commitTime != null) {
-      commitTime.loadTime(delivery.snapshotId());
-    }
-    HeapGuard.runWithMemory(
-        estimatePeakBytes(batch, columns),
-        () -> decodeAndSendRows(selection, delivery, endsSnapshot));
-  }
-
-  private static long estimatePeakBytes(ChangelogBatch batch, List<ColumnDefinition> columns) {
-    return COPY_COUNT * columns.stream().distinct().mapToLong(batch::estimateDecodedBytes).sum();
-  }
-
-  private void decodeAndSendRows(
-      ChangeFilter.Selection selection, Delivery delivery, boolean endsSnapshot) {
-    RowBatch rows = selection.decodeNextRows(columns);
-    if (commitTime != null) {
-      rows = commitTime.appendColumn(rows, delivery.snapshotId());
-    }
-    unsentChanges = selection.hasRemainingRows() ? selection : null;
-    sender.sendUnsplitRows(
-        rows, encodeMetadata(delivery, endsSnapshot && unsentChanges == null, null));
-  }
-
-  private byte @Nullable [] encodeMetadata(
-      Delivery delivery, boolean endsSnapshot, @Nullable BitSet rowMask) {
-    // No value needs escaping.
-    StringJoiner fields = new StringJoiner(",", "{", "}").setEmptyValue("");
-    if (files.isPartition()) {
-      fields.add("\"first_bucket\":" + delivery.fileFirstBucket());
-    }
-    if (endsSnapshot) {
-      fields.add("\"end_of_snapshot\":" + delivery.snapshotId());
-    }
-    if (rowMask != null) {
-      fields.add(
-          "\"row_mask\":\"" + Base64.getEncoder().encodeToString(rowMask.toByteArray()) + "\"");
-    }
-    return fields.length() == 0 ? null : fields.toString().getBytes(StandardCharsets.UTF_8);
-  }
-
-  private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
-    DecodedColumnCache decodedColumns = cache.getDecodedColumns();
-    if (!isDecoding) {
-      isDecoding = true;
-      decodedColumns.addReaders(1);
-    }
-    List<ColumnDefinition> examinedColumns =
-        skipsUnchangedUpdates
-            ? filter.listUsedColumns()
-            : filter.filters().stream().map(ColumnFilter::column).toList();
-    return HeapGuard.callWithMemory(
-        estimatePeakBytes(batch, examinedColumns),
-        () ->
-            filter.selectChanges(
-                batch,
-                column -> decodedColumns.decodeColumn(batch, column),
-                batch.selectChanges(files.buckets())));
-  }
-
   private void releaseDelivery(Delivery delivery) {
-    if (delivery.packedColumns() != null) {
-      delivery.packedColumns().addReaders(columns, -1);
-    }
     if (delivery.content() != null) {
       delivery.content().releaseEntry();
     }

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shares what is loaded from changelog files among the readers of a gateway, and bounds their
@@ -22,16 +22,19 @@ import org.jspecify.annotations.Nullable;
 public final class ChangelogCache {
   private static final int MAX_READ_AHEAD_BYTES = 32 << 20;
 
+  /** What an entry is assumed to hold on the heap. */
+  static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
+
   /**
    * How a missing entry is loaded.
    *
-   * @param estimatedBytes the entry's size until {@code weigher} can measure it
+   * @param estimator returns the value's size until {@code weigher} can measure it
+   * @param starter starts the load, and does not block
    * @param disposer frees the value after its last use
    */
   record Loader<T>(
-      WorkClass workClass,
-      long estimatedBytes,
-      Supplier<T> supplier,
+      LongSupplier estimator,
+      Supplier<CompletableFuture<T>> starter,
       ToLongFunction<T> weigher,
       Consumer<T> disposer) {}
 
@@ -55,24 +58,46 @@ public final class ChangelogCache {
    * there is none or its load has failed.
    */
   @SuppressWarnings("unchecked") // Equal keys have the same type of value.
-  synchronized <T> Entry<T> acquireEntry(Object key, boolean isLive, Loader<T> loader) {
-    Entry<T> existing = (Entry<T>) entries.get(key);
-    if (existing != null && !existing.value.isCompletedExceptionally()) {
-      existing.addReader();
-      return existing;
+  <T> Entry<T> acquireEntry(Object key, boolean isLive, Loader<T> loader) {
+    Entry<T> entry;
+    synchronized (this) {
+      Entry<T> existing = (Entry<T>) entries.get(key);
+      if (existing != null && !existing.value.isCompletedExceptionally()) {
+        existing.addReader();
+        return existing;
+      }
+      entry = new Entry<>(this, key, isLive ? liveRegion : laggingRegion, loader.disposer());
+      entry.setSizeBytes(loader.estimator().getAsLong() + ENTRY_OVERHEAD_BYTES);
+      entries.put(key, entry);
     }
-    Entry<T> entry =
-        new Entry<>(
-            this,
-            key,
-            isLive ? liveRegion : laggingRegion,
-            scheduler.submit(loader.workClass(), loader.supplier()),
-            loader.disposer());
-    entries.put(key, entry);
-    entry.setValueBytes(loader.estimatedBytes());
     var _ =
-        entry.value.thenAccept(value -> entry.setValueBytes(loader.weigher().applyAsLong(value)));
+        CompletableFuture.completedFuture(loader.starter())
+            .thenCompose(Supplier::get)
+            .whenComplete((value, error) -> {
+              if (error == null) {
+                entry.setSizeBytes(loader.weigher().applyAsLong(value) + ENTRY_OVERHEAD_BYTES);
+                entry.value.complete(value);
+              } else {
+                entry.value.completeExceptionally(error);
+              }
+            });
     return entry;
+  }
+
+  /** Runs {@code load} in the work class of a live or a lagging reader. */
+  <T> CompletableFuture<T> submitLoad(boolean isLive, Supplier<T> load) {
+    return scheduler.submit(
+        getWorkClass(isLive),
+        () -> {
+          if (!isLive) {
+            scheduler.getCommitGate().awaitTurn();
+          }
+          return load.get();
+        });
+  }
+
+  static WorkClass getWorkClass(boolean isLive) {
+    return isLive ? WorkClass.INTERACTIVE : WorkClass.BULK;
   }
 
   DecodedColumnCache getDecodedColumns() {
@@ -106,27 +131,16 @@ public final class ChangelogCache {
     private final ChangelogCache cache;
     private final Object key;
     private final Region region;
-    private final CompletableFuture<T> value;
+    private final CompletableFuture<T> value = new CompletableFuture<>();
     private final Consumer<T> disposer;
-    private @Nullable PackedColumns packedColumns;
-
-    /** The size of the value and of the packed columns. */
     private volatile long sizeBytes;
-
-    private long valueBytes;
     private int readerCount = 1;
     private boolean isFreed;
 
-    private Entry(
-        ChangelogCache cache,
-        Object key,
-        Region region,
-        CompletableFuture<T> value,
-        Consumer<T> disposer) {
+    private Entry(ChangelogCache cache, Object key, Region region, Consumer<T> disposer) {
       this.cache = cache;
       this.key = key;
       this.region = region;
-      this.value = value;
       this.disposer = disposer;
     }
 
@@ -136,16 +150,6 @@ public final class ChangelogCache {
 
     long getSizeBytes() {
       return sizeBytes;
-    }
-
-    /** Returns the packed columns of a segment, which count towards the entry and end with it. */
-    PackedColumns getPackedColumns() {
-      synchronized (cache) {
-        if (packedColumns == null) {
-          packedColumns = new PackedColumns(this::addBytes);
-        }
-        return packedColumns;
-      }
     }
 
     void releaseEntry() {
@@ -170,17 +174,11 @@ public final class ChangelogCache {
       }
     }
 
-    private void setValueBytes(long newValueBytes) {
-      synchronized (cache) {
-        addBytes(newValueBytes - valueBytes);
-        valueBytes = newValueBytes;
-      }
-    }
-
-    private void addBytes(long addedBytes) {
+    private void setSizeBytes(long newSizeBytes) {
       synchronized (cache) {
         if (!isFreed) {
-          sizeBytes = Math.addExact(sizeBytes, addedBytes);
+          long addedBytes = newSizeBytes - sizeBytes;
+          sizeBytes = newSizeBytes;
           region.heldBytes += readerCount > 0 ? addedBytes : 0;
           region.addBytes(addedBytes);
           cache.evictExcessEntries();
@@ -193,9 +191,6 @@ public final class ChangelogCache {
       cache.entries.remove(key, this);
       region.addBytes(-sizeBytes);
       var _ = value.thenAccept(disposer);
-      if (packedColumns != null) {
-        packedColumns.releaseMemory();
-      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.gateway.scan;
 
+import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
@@ -138,7 +139,7 @@ public final class ScanSource implements MessageSource {
               totals == null ? columns : totals.getResultColumns(),
               metadata);
       if (isCompressed) {
-        sender.enableCompression();
+        sender.setEncoding(BufferEncoding.ZSTD);
       }
     } catch (RuntimeException e) {
       memoryRelease.run();

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
@@ -150,6 +151,7 @@ final class SnapshotResolver {
    * head are gone.
    */
   <T> T readThroughHead(Function<Snapshot, T> read) {
+    NonBlocking.checkBlockingAllowed();
     String manifestName = headTracker.getManifestName();
     try {
       return read.apply(table.snapshotLog().loadSnapshot(manifestName));
