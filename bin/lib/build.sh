@@ -31,6 +31,8 @@ build_project() {
   local staging_directory=$DIST_DIRECTORY/.staging-$$
   rm -rf "$DIST_DIRECTORY"/.staging-*
   cd "$PROJECT_ROOT"
+  # The pattern below would also match the jar of another version.
+  rm -f tools/cli/target/foldlake-cli-*.jar
   if ! ./mvnw -B -q -T4 -pl tools/cli -am -Dmaven.test.skip=true "-Ddist.directory=$staging_directory" \
     package >&2 </dev/null 9>&-; then
     echo "The build failed. A first build needs access to Maven Central." >&2

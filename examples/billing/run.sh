@@ -20,6 +20,8 @@ if [[ ! -d $build_directory ]]; then
     [[ ! -d $build_directory ]] || exit 0
     echo "Building the Flink connector and the billing example" >&2
     cd "$PROJECT_ROOT"
+    # The patterns below would also match the jars of another version.
+    rm -f connectors/flink/target/*-bundle.jar examples/billing/target/*.jar
     ./mvnw -B -q -Pflink -pl examples/billing -am -Dmaven.test.skip=true package >&2 </dev/null 9>&-
     staging_directory=$(mktemp -d dist/.staging-XXXXXX)
     cp connectors/flink/target/*-bundle.jar examples/billing/target/{*.jar,classpath.txt} "$staging_directory"
