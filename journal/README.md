@@ -125,6 +125,10 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [120 faults on six machines](fault-runs.md)
 - [Does each guard have a test that fails without it?](guard-mutations.md)
 
+## History
+
+- [Changes before 0.1.0](earlier-changes.md)
+
 ## Measurements
 
 - [How the benchmark generates, times and verifies](benchmark-method.md)
