@@ -14,6 +14,8 @@ from pyiceberg.catalog.rest import RestCatalog
 # The catalog hands out an endpoint, a region and credentials. This stops the one remaining lookup.
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
+NULL_COLLECTIONS_WAIVER = {"header.X-Foldlake-Allow-Null-Collections": "true"}
+
 
 def get_http_url(cluster, node_index):
     return f"http://127.0.0.1:{cluster.base_port + 10 * node_index + 3}"

@@ -5,12 +5,11 @@ import uuid
 
 import pyarrow as pa
 import pytest
-from iceberg_engines import open_catalog
+from iceberg_engines import NULL_COLLECTIONS_WAIVER, open_catalog
 from pyiceberg.exceptions import BadRequestError
 
 import foldlake
 
-WAIVER = {"header.X-Foldlake-Allow-Null-Collections": "true"}
 STOPS_TYPE = pa.list_(pa.struct({"count": pa.int32()}))
 # For each kind of nesting, the functions that wrap a type and a value.
 WRAPPERS = {
@@ -47,7 +46,7 @@ def test_refuses_exactly_the_misread_nulls(cluster, create_table, nesting):
 
     for value in values:
         table.upsert_rows(pa.table([[1], [value]], schema=table.schema))
-        if read_values(cluster, table, **WAIVER) == [value]:
+        if read_values(cluster, table, **NULL_COLLECTIONS_WAIVER) == [value]:
             assert read_values(cluster, table) == [value]
         else:
             with pytest.raises(BadRequestError, match="column=value has a null list or map of structs"):

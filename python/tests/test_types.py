@@ -12,7 +12,8 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from iceberg_engines import open_catalog
+from iceberg_engines import NULL_COLLECTIONS_WAIVER, open_catalog
+from pyiceberg.exceptions import BadRequestError
 
 import foldlake
 
@@ -207,7 +208,9 @@ def test_sql_and_iceberg_return_the_nested_values(client, cluster, filled_table)
 
     result = client.run_query(f"FROM {table.name} WHERE stops IS NOT NULL").to_pylist()
     table.pool.run_action("run_maintenance", {"table": table.name, "task": "compact"})
-    exported = open_catalog(cluster).load_table(("main", table.name))
+    with pytest.raises(BadRequestError, match="stops"):
+        open_catalog(cluster).load_table(("main", table.name))
+    exported = open_catalog(cluster, **NULL_COLLECTIONS_WAIVER).load_table(("main", table.name))
     files = [exported.io.new_input(task.file.file_path).open() for task in exported.scan().plan_files()]
     stored_rows = pa.concat_tables(pyarrow.parquet.read_table(file, columns=SCHEMA.names) for file in files)
 
