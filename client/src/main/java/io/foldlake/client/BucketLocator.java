@@ -66,6 +66,13 @@ final class BucketLocator {
             .completeOnTimeout(false, FIRST_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
   }
 
+  /** Takes the commit gateways from the reply to a commit. */
+  void setCommitGateways(List<String> nodeIds) {
+    Locations known = locations;
+    locations = new Locations(known.lookupNodes(), known.changelogNodes(), nodeIds);
+    nextRefreshNanos = System.nanoTime() + refreshInterval.toNanos();
+  }
+
   private static List<String> replaceOwners(List<String> owners, Map<String, String> relays) {
     return owners.stream().map(owner -> relays.getOrDefault(owner, owner)).toList();
   }

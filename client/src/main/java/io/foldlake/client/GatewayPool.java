@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -107,14 +109,19 @@ final class GatewayPool implements AutoCloseable {
     return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
   }
 
-  /** Returns the next healthy gateway of {@code nodeIds} in round-robin order, or null. */
-  @Nullable Gateway selectNodeGateway(List<String> nodeIds) {
-    Gateway gateway = null;
-    for (int attempt = 0; gateway == null && attempt < nodeIds.size(); attempt++) {
-      gateway =
-          findNodeGateway(nodeIds.get(Math.floorMod(nextIndex.getAndIncrement(), nodeIds.size())));
-    }
-    return gateway;
+  /**
+   * Returns a healthy gateway of {@code nodeIds}, or null. Rendezvous hashing with {@code seed}
+   * keeps most results the same when {@code nodeIds} change.
+   */
+  @Nullable Gateway selectNodeGateway(List<String> nodeIds, long seed) {
+    return nodeIds.stream()
+        .sorted(
+            Comparator.comparingLong(
+                nodeId -> new SplittableRandom(seed + nodeId.hashCode()).nextLong()))
+        .map(this::findNodeGateway)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether discovery has found more than one gateway. */

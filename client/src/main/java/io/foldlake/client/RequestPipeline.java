@@ -43,6 +43,13 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
      */
     @Nullable Gateway findPreferredGateway(long requestBytes);
 
+    /**
+     * Returns, after each reply, whether to compare the stream's gateway with the preferred one.
+     */
+    default boolean takeGatewayReview() {
+      return false;
+    }
+
     /** Releases a result that no caller will receive. */
     default void discardResult(R result) {}
 
@@ -86,6 +93,11 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   private @Nullable Gateway previousGateway;
   private @Nullable FoldlakeException finalError;
   private boolean hasFailedOver;
+  private long lastRequestBytes;
+
+  /** Whether the call starts no further request, since another gateway is now preferred. */
+  private boolean isDraining;
+
   private boolean isRetryScheduled;
   private boolean isClosed;
 
@@ -129,6 +141,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     if (call == null && !isRetryScheduled) {
       openCall(request.byteCount);
     }
+    lastRequestBytes = request.byteCount;
     unanswered.add(request);
     unsent.add(request);
     unansweredBytes += request.byteCount;
@@ -201,6 +214,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
             ? preferred
             : pool.selectGateway(previousGateway);
     hasFailedOver = preferred != null && !preferred.equals(gateway);
+    isDraining = false;
     call = gateway.startCall(method, this);
     previousGateway = null;
     call.requestMessages(Integer.MAX_VALUE);
@@ -218,6 +232,9 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     call.setWaiting(!unanswered.isEmpty());
     while (!unsent.isEmpty() && call.isWritable()) {
       Request<R> request = unsent.getFirst();
+      if (isDraining && request.sentMessageCount == 0) {
+        return;
+      }
       call.sendMessage(request.messages.get(request.sentMessageCount++));
       if (request.sentMessageCount == request.messages.size()) {
         unsent.removeFirst();
@@ -246,10 +263,30 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       firstSequence++;
       retryPolicy.recordProgress();
       source.setWaiting(!unanswered.isEmpty());
+      followPreferredGateway(source.getGateway());
       notifyAll();
     }
     if (!request.future.complete(result)) {
       protocol.discardResult(result);
+    }
+  }
+
+  /** Changes the gateway only when all sent requests are answered, so none is sent twice. */
+  private void followPreferredGateway(Gateway current) {
+    if (protocol.takeGatewayReview()) {
+      Gateway preferred = protocol.findPreferredGateway(lastRequestBytes);
+      isDraining |= preferred != null && !preferred.equals(current);
+    }
+    if (isDraining && (unanswered.isEmpty() || unanswered.getFirst().sentMessageCount == 0)) {
+      endCall();
+      scheduleRemainingRequests();
+    }
+  }
+
+  private void scheduleRemainingRequests() {
+    if (!unanswered.isEmpty()) {
+      isRetryScheduled = true;
+      pool.scheduleTask(this::retryRequests, 0);
     }
   }
 
@@ -322,10 +359,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       completions.add(() -> request.future.completeExceptionally(error));
     }
     retryPolicy.recordProgress();
-    if (!unanswered.isEmpty()) {
-      isRetryScheduled = true;
-      pool.scheduleTask(this::retryRequests, 0);
-    }
+    scheduleRemainingRequests();
     notifyAll();
     return completions;
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.FieldVector;
@@ -38,6 +39,9 @@ public final class TableWriter implements AutoCloseable {
    */
   private static final int LARGE_COMMIT_BYTES = 1 << 20;
 
+  /** A busy writer returns to its preferred gateway within this time after a failover. */
+  private static final Duration GATEWAY_REVIEW_INTERVAL = Duration.ofSeconds(60);
+
   private final Table table;
   private final String writerId;
   private final @Nullable Long writerEpoch;
@@ -58,7 +62,6 @@ public final class TableWriter implements AutoCloseable {
     this.writerEpoch = writerEpoch;
     this.schemaSnapshotId = table.getSchemaSnapshotId();
     this.locator = new BucketLocator(table, Duration.ofSeconds(10));
-    // A busy writer stays with its first gateway.
     try {
       locator.awaitLocations(null);
     } catch (CancellationException e) {
@@ -206,10 +209,25 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private final class CommitProtocol implements RequestPipeline.Protocol<CommitResult> {
+    private final long gatewaySeed = ThreadLocalRandom.current().nextLong();
+    private List<String> reportedGateways = List.of();
+    private long nextReviewNanos = System.nanoTime() + GATEWAY_REVIEW_INTERVAL.toNanos();
+
+    @Override
+    public boolean takeGatewayReview() {
+      if (System.nanoTime() - nextReviewNanos < 0) {
+        return false;
+      }
+      nextReviewNanos = System.nanoTime() + GATEWAY_REVIEW_INTERVAL.toNanos();
+      return true;
+    }
+
     @Override
     public @Nullable Gateway findPreferredGateway(long requestBytes) {
       return requestBytes < LARGE_COMMIT_BYTES
-          ? table.getPool().selectNodeGateway(locator.getLocations(null).commitGateways())
+          ? table
+              .getPool()
+              .selectNodeGateway(locator.getLocations(null).commitGateways(), gatewaySeed)
           : null;
     }
 
@@ -239,6 +257,15 @@ public final class TableWriter implements AutoCloseable {
       if (reply.path("sequence").asLong() != sequence) {
         throw new IllegalStateException(
             "Expected the reply to sequence=" + sequence + ", got reply=" + reply);
+      }
+      if (reply.has("commit_gateways")) {
+        List<String> nodeIds = Json.convertList(reply.required("commit_gateways"), String.class);
+        // A new stream repeats them, which must not end a failover.
+        if (!nodeIds.equals(reportedGateways)) {
+          nextReviewNanos = System.nanoTime();
+        }
+        reportedGateways = nodeIds;
+        locator.setCommitGateways(nodeIds);
       }
       return new CommitResult(
           sequence,

@@ -74,6 +74,10 @@ final class ScriptedCluster implements AutoCloseable {
     }
 
     void acknowledgeCommit(long sequence, boolean isDuplicate) {
+      acknowledgeCommit(sequence, "duplicate", isDuplicate);
+    }
+
+    void acknowledgeCommit(long sequence, String fieldName, Object value) {
       try (ArrowBuf reply =
           copyBytes(
               Json.encodeObject(
@@ -83,8 +87,8 @@ final class ScriptedCluster implements AutoCloseable {
                   100 + sequence,
                   "commit_index",
                   0,
-                  "duplicate",
-                  isDuplicate))) {
+                  fieldName,
+                  value))) {
         replies.onNext(PutResult.metadata(reply));
       }
     }

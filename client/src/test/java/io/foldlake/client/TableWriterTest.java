@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,6 +56,36 @@ class TableWriterTest extends ScriptedClusterTest {
       }
     }
     assertThat(used).containsExactly(cluster.gateways.get(1));
+  }
+
+  @Test
+  void movesBusyWriterToNewCommitGatewayWithoutRepeatingCommits() {
+    cluster.commitGateways = List.of(0);
+    List<String> receipts = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> thirdCommitStarted = new CompletableFuture<>();
+    cluster.script =
+        exchange -> {
+          long sequence = exchange.request.get("sequence").asLong();
+          for (; exchange.readIds() != null; sequence++) {
+            receipts.add(sequence + " at n" + cluster.gateways.indexOf(exchange.gateway));
+            if (sequence == 2) {
+              exchange.acknowledgeCommit(1, "commit_gateways", List.of("n1"));
+              thirdCommitStarted.join();
+            }
+            if (sequence >= 2) {
+              exchange.acknowledgeCommit(sequence, false);
+            }
+          }
+        };
+    try (TableWriter writer = table.openWriter()) {
+      CompletableFuture<CommitResult> first = startCommit(writer, List.of(1L));
+      CompletableFuture<CommitResult> second = startCommit(writer, List.of(2L));
+      first.join();
+      CompletableFuture<CommitResult> third = startCommit(writer, List.of(3L));
+      thirdCommitStarted.complete(null);
+      CompletableFuture.allOf(second, third).join();
+    }
+    assertThat(receipts).containsExactly("1 at n0", "2 at n0", "3 at n1");
   }
 
   @Test

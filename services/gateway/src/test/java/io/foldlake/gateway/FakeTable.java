@@ -18,6 +18,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
@@ -59,6 +60,7 @@ final class FakeTable {
   private static final TableDefinition DEFINITION =
       new TableDefinition(SCHEMA, BUCKET_COUNT, TableOptions.parseOptions(Map.of()));
 
+  volatile List<String> commitGateways = List.of();
   final BlockingQueue<CompletableFuture<CommitResult>> submittedCommits =
       new LinkedBlockingQueue<>();
   final AtomicInteger openCommitCount = new AtomicInteger();
@@ -130,6 +132,7 @@ final class FakeTable {
                 Map.entry("getTableId", _ -> "0123"),
                 Map.entry("getRecoveryCount", _ -> 0L),
                 Map.entry("getDefinition", _ -> DEFINITION),
+                Map.entry("getRoutingHints", _ -> new RoutingHints(commitGateways, Map.of())),
                 Map.entry("beginCommit", _ -> beginCommit()),
                 Map.entry("openSnapshotLazily", _ -> openSnapshot()),
                 Map.entry("readHead", _ -> readHead()),

@@ -109,6 +109,22 @@ class FlightGatewayTest {
   }
 
   @Test
+  void reportsEachChangeOfCommitGatewaysOnce() throws Exception {
+    FlightClient.ClientStreamListener stream = startPut(COMMIT_STREAM);
+    for (String nodeId : List.of("n2", "n3")) {
+      table.commitGateways = List.of("n1", nodeId);
+      sendCommit(stream, 1L, 10);
+      sendCommit(stream, 2L, 10);
+      table.submittedCommits.take().complete(new CommitResult(1, 0, false));
+      table.submittedCommits.take().complete(new CommitResult(1, 1, false));
+      assertThat(readReply()).endsWith(",'commit_gateways':['n1','" + nodeId + "']}");
+      assertThat(readReply()).endsWith("'duplicate':false}");
+    }
+    stream.completed();
+    stream.getResult();
+  }
+
+  @Test
   void keepsAtMost64CommitsInFlight() throws Exception {
     FlightClient.ClientStreamListener stream = startPut(COMMIT_STREAM);
     for (long id = 0; id < 100; id++) {

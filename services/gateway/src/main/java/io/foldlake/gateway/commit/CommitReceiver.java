@@ -20,6 +20,7 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,6 +81,7 @@ public final class CommitReceiver implements CallListener {
   // Guarded by this.
   private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
   private long nextReplySequence;
+  private List<String> reportedGateways = List.of();
   private boolean isInputEnded;
   private @Nullable Throwable inputFailure;
 
@@ -385,6 +387,17 @@ public final class CommitReceiver implements CallListener {
     }
   }
 
+  /** Returns the JSON member with the table's commit gateways, if the stream lacks them. */
+  private String encodeGatewayChange() {
+    List<String> gateways = table.getRoutingHints().commitGateways();
+    if (gateways.equals(reportedGateways)) {
+      return "";
+    }
+    reportedGateways = gateways;
+    return ",\"commit_gateways\":"
+        + new String(JsonRequest.encodeJson(gateways), StandardCharsets.UTF_8);
+  }
+
   private Flight.PutResult encodeReply(CommitResult result) {
     String json =
         (isStream ? "{\"sequence\":" + nextReplySequence++ + "," : "{")
@@ -394,6 +407,7 @@ public final class CommitReceiver implements CallListener {
             + result.commitIndex()
             + ",\"duplicate\":"
             + result.isDuplicate()
+            + (isStream ? encodeGatewayChange() : "")
             + "}";
     return Flight.PutResult.newBuilder().setAppMetadata(ByteString.copyFromUtf8(json)).build();
   }

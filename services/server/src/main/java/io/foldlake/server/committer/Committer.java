@@ -402,6 +402,7 @@ final class Committer {
         sessions.pushSnapshot(snapshot, prepared.changelogFiles(), assignment);
         sequencer.acknowledgeGroup(group, snapshot.getSnapshotId());
         pipeline.recordPublication(group);
+        assignment.recordPublication(group);
         counters.addCount("commits", group.getCommits().size());
         timer.reportRound(
             counters,

@@ -62,6 +62,7 @@ final class OwnerAssignment {
   private final BucketHandover handover = new BucketHandover();
   private final OwnerBalancer balancer;
   private final RelayBalancer relayBalancer;
+  private final CommitGateways commitGateways;
   private final long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
@@ -91,6 +92,7 @@ final class OwnerAssignment {
     nextSizeCheckNanos = context.scheduler().getNanoTime();
     balancer = new OwnerBalancer(nextSizeCheckNanos);
     relayBalancer = new RelayBalancer(nextSizeCheckNanos);
+    commitGateways = new CommitGateways(nextSizeCheckNanos);
   }
 
   List<String> getBucketOwners() {
@@ -209,10 +211,10 @@ final class OwnerAssignment {
   private void updateHints(long nowNanos) {
     RoutingHints updated =
         new RoutingHints(
-            CommitGateways.selectGateways(
-                hints.commitGateways(),
+            commitGateways.selectGateways(
                 availableGateways.stream().filter(nodeId -> !isReserved(nodeId)).toList(),
-                balancer.getOwnerNanos()),
+                balancer.getOwnerNanos(),
+                nowNanos),
             relayBalancer.updateRelays(
                 availableGateways.stream()
                     .filter(nodeId -> bucketsByOwner.containsKey(nodeId))
@@ -371,6 +373,13 @@ final class OwnerAssignment {
   /** Records the most live readers of one gateway. */
   void recordReaderCount(int readerCount) {
     relayBalancer.setReaderCount(readerCount);
+  }
+
+  void recordPublication(CommitGroup group) {
+    commitGateways.recordGroup(
+        group.getCommits().stream()
+            .mapToLong(commit -> commit.getDescriptor().sizeBytes())
+            .toArray());
   }
 
   void recordDelays(NodeDelays delays) {
