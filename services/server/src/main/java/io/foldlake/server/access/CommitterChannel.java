@@ -64,6 +64,7 @@ final class CommitterChannel {
     final String nodeId;
     final CommitterProtocol.OpenResponse opened;
     final Map<Long, SubmittedCommit> sentCommits = new LinkedHashMap<>();
+    long sentBytes;
     long submitCount;
     boolean isSubmitting;
     @Nullable RuntimeException failure;
@@ -315,17 +316,14 @@ final class CommitterChannel {
 
   /** The end of a session loses its commits, and with them the work of all owners in that round. */
   private synchronized Duration extendTimeout(Session current, Duration timeout) {
-    long sizeBytes =
-        current.sentCommits.values().stream()
-            .mapToLong(commit -> commit.descriptor().sizeBytes())
-            .sum();
-    return timeout.plusNanos(GracePeriod.computeNanos(sizeBytes));
+    return timeout.plusNanos(GracePeriod.computeNanos(current.sentBytes));
   }
 
   private void deliverOutcome(Session current, CommitterProtocol.CommitOutcome outcome) {
     SubmittedCommit commit;
     synchronized (this) {
       commit = requireNonNull(current.sentCommits.remove(outcome.stageId()));
+      current.sentBytes -= commit.descriptor().sizeBytes();
     }
     if (outcome.result() != null) {
       commit.acknowledgeCommit(outcome.result());
@@ -360,6 +358,7 @@ final class CommitterChannel {
         } else {
           descriptors.add(commit.descriptor());
           current.sentCommits.put(commit.descriptor().stageId(), commit);
+          current.sentBytes += commit.descriptor().sizeBytes();
         }
       }
       unsentCommits.clear();

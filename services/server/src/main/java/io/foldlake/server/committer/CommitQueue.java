@@ -20,6 +20,7 @@ final class CommitQueue {
   private static final int LOADED_COMMIT_COUNT = 8;
 
   private final long overlapIntervalNanos;
+  private final long minFullGroupBytes;
   private List<PendingCommit> arrivals = new ArrayList<>();
   private long arrivedBytes;
   private long lastArrivalNanos;
@@ -28,19 +29,32 @@ final class CommitQueue {
   private boolean isLoaded;
   private boolean isClosed;
 
-  CommitQueue(long nowNanos, Duration overlapInterval) {
+  /** What a submission means for the committer, which sleeps until the group closes. */
+  enum Arrival {
+    REFUSED,
+    JOINS_GROUP,
+    ADVANCES_CLOSE
+  }
+
+  /** No {@code maxGroupBytes} of a later call is below {@code minFullGroupBytes}. */
+  CommitQueue(long nowNanos, Duration overlapInterval, long minFullGroupBytes) {
+    this.minFullGroupBytes = minFullGroupBytes;
     overlapIntervalNanos = overlapInterval.toNanos();
     lastCloseNanos = nowNanos - GROUP_INTERVAL_NANOS;
   }
 
-  /** Returns false, and adds nothing, after {@link #closeQueue}. */
-  synchronized boolean addCommits(List<PendingCommit> commits, long nowNanos) {
-    if (!isClosed) {
-      arrivals.addAll(commits);
-      commits.forEach(commit -> arrivedBytes += commit.getDescriptor().sizeBytes());
-      lastArrivalNanos = nowNanos;
+  /** Adds nothing after {@link #closeQueue}. */
+  synchronized Arrival addCommits(List<PendingCommit> commits, long nowNanos) {
+    if (isClosed) {
+      return Arrival.REFUSED;
     }
-    return !isClosed;
+    boolean wasEmpty = arrivals.isEmpty();
+    arrivals.addAll(commits);
+    commits.forEach(commit -> arrivedBytes += commit.getDescriptor().sizeBytes());
+    lastArrivalNanos = nowNanos;
+    return wasEmpty || arrivedBytes >= minFullGroupBytes
+        ? Arrival.ADVANCES_CLOSE
+        : Arrival.JOINS_GROUP;
   }
 
   /**

@@ -79,7 +79,7 @@ final class CommitSequencer {
     largeCommitBytes = settings.largeCommitBytes();
     retryNanos = scheduler.getNanoTime();
     pendingReviewNanos = retryNanos;
-    queue = new CommitQueue(retryNanos, settings.overlapInterval());
+    queue = new CommitQueue(retryNanos, settings.overlapInterval(), settings.maxChunkBytes());
     admission = new AdmissionControl(head.getBuckets().size(), retryNanos);
     restoreGate = new RestoreGate(head.getSnapshotId(), retryNanos);
   }
@@ -87,11 +87,14 @@ final class CommitSequencer {
   /** Queues commits and returns the gateway's linger time in milliseconds. */
   int enqueueCommits(List<PendingCommit> commits) {
     long nowNanos = scheduler.getNanoTime();
-    if (!queue.addCommits(commits, nowNanos)) {
+    CommitQueue.Arrival arrival = queue.addCommits(commits, nowNanos);
+    if (arrival == CommitQueue.Arrival.REFUSED) {
       refuseAfterStop(commits);
       environment.sendOutcomes().run();
     }
-    term.wakeCommitter();
+    if (arrival != CommitQueue.Arrival.JOINS_GROUP) {
+      term.wakeCommitter();
+    }
     return queue.getLingerMillis(nowNanos);
   }
 

@@ -59,6 +59,19 @@ class CommitSequencerTest {
   }
 
   @Test
+  void wakesCommitterOnlyForFirstCommitOfGroup() {
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      var firstSignal = table.term.getWakeup().renewSignal();
+      submitCommit("g1", "a", sequence);
+      assertThat(firstSignal).isDone();
+      var secondSignal = table.term.getWakeup().renewSignal();
+      submitCommit("g2", "b", sequence);
+      assertThat(secondSignal).isNotDone();
+      publishGroup(closeGroup());
+    }
+  }
+
+  @Test
   void ordersCommitsByGatewayAndThenByArrival() {
     PendingCommit first = submitCommit("n2", "a", 1);
     PendingCommit second = submitCommit("n1", "b", 1);
