@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +53,18 @@ final class PreparePipeline {
   private @Nullable PrepareRound oldestPrepare;
   private volatile @Nullable LargeCommit largeCommit;
 
-  /** A group from its close to its outcome, and the buckets that it can change. */
+  /**
+   * A group from its close to its outcome.
+   *
+   * @param buckets those that it can change
+   * @param missingAnswerCount the answers that are missing until half of its owners have answered
+   */
   private record Round(
       CommitGroup group,
       BitSet buckets,
       PrepareRequests requests,
-      SpeculativeCalls speculativeCalls) {}
+      SpeculativeCalls speculativeCalls,
+      AtomicInteger missingAnswerCount) {}
 
   PreparePipeline(
       ServerContext context,
@@ -179,10 +186,14 @@ final class PreparePipeline {
     }
   }
 
-  /** Returns whether another round can follow those in flight. */
+  /**
+   * Returns whether another round can follow those in flight. While most owners are busy, a group
+   * would only wait in their queues, and is better left to grow.
+   */
   boolean canOverlap() {
     LargeCommit current = largeCommit;
     return rounds.size() < MAX_ROUND_COUNT
+        && rounds.getLast().missingAnswerCount().get() <= 0
         && !hasRepeatedCalls
         // A round without commits need not get a snapshot id.
         && !rounds.getLast().group().getCommits().isEmpty()
@@ -199,18 +210,40 @@ final class PreparePipeline {
             buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
     var requests =
         new PrepareRequests(context, term.getLatestState(), head, group.getCommits(), null);
-    var round = new Round(group, buckets, requests, new SpeculativeCalls());
+    var round =
+        new Round(
+            group,
+            buckets,
+            requests,
+            new SpeculativeCalls(),
+            new AtomicInteger(Math.ceilDiv(countOwners(buckets), 2)));
     if (rounds.isEmpty()) {
       lastVersionsByOwner.clear();
       firstOwners = assignment.getBucketOwners();
       hasRepeatedCalls = false;
       for (OwnerCall call : startOldestRound(head, round).getOpenCalls()) {
-        lastVersionsByOwner.put(call.nodeId, call.getResultVersions());
+        addResult(round, call.nodeId, call.getResultVersions());
       }
-    } else {
+    } else if (firstOwners.equals(assignment.getBucketOwners())) {
       startSpeculativeCalls(head, round);
     }
     rounds.addLast(round);
+  }
+
+  private int countOwners(BitSet buckets) {
+    return (int)
+        assignment.getBucketsByOwner().values().stream().filter(buckets::intersects).count();
+  }
+
+  private void addResult(
+      Round round, String nodeId, CompletableFuture<@Nullable BucketVersions> versions) {
+    lastVersionsByOwner.put(nodeId, versions);
+    var _ =
+        versions.thenRun(() -> {
+          if (round.missingAnswerCount().decrementAndGet() == 0) {
+            term.wakeCommitter();
+          }
+        });
   }
 
   private void startSpeculativeCalls(Snapshot head, Round round) {
@@ -229,8 +262,8 @@ final class PreparePipeline {
                                 BucketVersions.describeBuckets(head, head, buckets)))
                     .thenApply(
                         versions -> versions == null ? null : versions.advanceTo(baseSnapshotId));
-            lastVersionsByOwner.put(
-                nodeId, round.speculativeCalls().addCall(round.requests(), nodeId, buckets, base));
+            addResult(
+                round, nodeId, round.speculativeCalls().addCall(round.requests(), nodeId, base));
           }
         });
   }

@@ -37,8 +37,12 @@ final class PrepareRequests {
     return state.tableName();
   }
 
-  /** Asks a worker to apply the group to {@code base}, which names exactly {@code buckets}. */
-  OwnerCall callOwner(String nodeId, BitSet buckets, BucketVersions base, boolean isSpeculative) {
+  /**
+   * Asks a worker to apply the group to {@code base}. That alone selects the commits, so calls with
+   * equal bases have equal effects.
+   */
+  OwnerCall callOwner(String nodeId, BucketVersions base, boolean isSpeculative) {
+    BitSet buckets = base.toBucketSet();
     return new OwnerCall(
         context,
         nodeId,

@@ -301,7 +301,6 @@ final class PrepareRound {
   }
 
   private OwnerCall callOwner(String nodeId, BitSet buckets) {
-    return requests.callOwner(
-        nodeId, buckets, BucketVersions.describeBuckets(base, base, buckets), false);
+    return requests.callOwner(nodeId, BucketVersions.describeBuckets(base, base, buckets), false);
   }
 }

@@ -2,7 +2,6 @@ package io.foldlake.server.committer;
 
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.protocol.BucketVersions;
-import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +20,10 @@ final class SpeculativeCalls {
    * @return the versions that the call produces, or null if it produces none
    */
   CompletableFuture<@Nullable BucketVersions> addCall(
-      PrepareRequests requests,
-      String nodeId,
-      BitSet buckets,
-      CompletableFuture<@Nullable BucketVersions> base) {
+      PrepareRequests requests, String nodeId, CompletableFuture<@Nullable BucketVersions> base) {
     CompletableFuture<@Nullable OwnerCall> call =
-        base.thenApply(versions ->
-            versions == null ? null : requests.callOwner(nodeId, buckets, versions, true));
+        base.thenApply(
+            versions -> versions == null ? null : requests.callOwner(nodeId, versions, true));
     callsByOwner.put(nodeId, call);
     return call.thenCompose(sent -> sent == null ? base : sent.getResultVersions());
   }
@@ -42,7 +38,11 @@ final class SpeculativeCalls {
       return null;
     }
     OwnerCall call = Futures.join(future);
-    return call != null && call.request.base().hasSameVersions(published) ? call : null;
+    return call != null
+            && call.request.base().snapshotId() == published.snapshotId()
+            && call.request.base().hasSameVersions(published)
+        ? call
+        : null;
   }
 
   /** Prevents the calls that have not started. The others produce orphans. */

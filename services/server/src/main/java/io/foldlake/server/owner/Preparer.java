@@ -168,7 +168,7 @@ final class Preparer {
       OwnerProtocol.PrepareRequest request,
       TableEngine.PrepareBase base,
       PrepareTimer timer) {
-    BitSet buckets = collectBuckets(request);
+    BitSet buckets = request.base().toBucketSet();
     List<Chunk> plannedChunks = planChunks(request, buckets, settings.maxChunkBytes());
     // Files that wait for slow storage must stay within the budget, if together they can exceed it.
     boolean awaitsFiles =
@@ -205,7 +205,7 @@ final class Preparer {
       TableEngine.PrepareBase base,
       PrepareTimer timer) {
     long snapshotId = request.base().snapshotId();
-    BitSet buckets = collectBuckets(request);
+    BitSet buckets = request.base().toBucketSet();
     BitSet missingBuckets = (BitSet) buckets.clone();
     List<EarlyChunk> cachedChunks = new ArrayList<>();
     for (EarlyChunkCache.Part part :
@@ -248,12 +248,6 @@ final class Preparer {
     earlyChunks.addPart(
         round.preparationId(), new EarlyChunkCache.Part(buckets, snapshotId, chunks));
     return new TableEngine.PrepareResult(List.of(), List.of());
-  }
-
-  private static BitSet collectBuckets(OwnerProtocol.PrepareRequest request) {
-    BitSet buckets = new BitSet();
-    Arrays.stream(request.base().buckets()).forEach(buckets::set);
-    return buckets;
   }
 
   /**

@@ -19,6 +19,12 @@ public record BucketVersions(
     long definitionSnapshotId,
     int[] buckets,
     long[] versions) {
+  public BitSet toBucketSet() {
+    BitSet bucketSet = new BitSet();
+    Arrays.stream(buckets).forEach(bucketSet::set);
+    return bucketSet;
+  }
+
   public boolean hasSameVersions(BucketVersions other) {
     return Arrays.equals(buckets, other.buckets) && Arrays.equals(versions, other.versions);
   }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -49,6 +50,13 @@ class OverlapScenarioTest {
 
   private static List<Long> awaitSnapshotIds(List<CompletableFuture<CommitResult>> results) {
     return results.stream().map(result -> Futures.join(result).snapshotId()).toList();
+  }
+
+  private static long findKey(int bucket) {
+    return LongStream.range(1000, 2000)
+        .filter(key -> Scenario.getBucket(key) == bucket)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long countPrepares(Scenario scenario) {
@@ -172,11 +180,7 @@ class OverlapScenarioTest {
           SimulatedNode committer = scenario.findCommitter();
           List<String> owners = scenario.callTable(committer, TableHandle::getBucketOwners);
           int bucket = owners.get(0).equals(committer.getNodeId()) ? 1 : 0;
-          long key =
-              LongStream.range(1000, 2000)
-                  .filter(id -> Scenario.getBucket(id) == bucket)
-                  .findFirst()
-                  .orElseThrow();
+          long key = findKey(bucket);
           long firstId = scenario.commitRows(put(key, "a"));
           long prepareCount = countPrepares(scenario);
           Scenario.HeldCall update = scenario.holdNextCall("updateHead");
@@ -186,17 +190,70 @@ class OverlapScenarioTest {
 
           var results =
               List.of(
-                  submitCommit(scenario, committer, 1, put(key, "b")),
+                  submitCommit(
+                      scenario, committer, 1, put(key, "b"), put(findKey(1 - bucket), "b")),
                   submitCommit(scenario, committer, 2, put(key, "c")));
           scenario.sleepSeconds(4);
 
-          // A substitute has prepared the first round, and then the resumed owner both.
-          assertThat(countPrepares(scenario) - prepareCount).isEqualTo(3);
+          // The other owner and a substitute prepared the first round, and the resumed owner both.
+          assertThat(countPrepares(scenario) - prepareCount).isEqualTo(4);
           update.release().complete(null);
           assertThat(awaitSnapshotIds(results)).containsExactly(firstId + 1, firstId + 2);
           assertThat(scenario.callTable(committer, TableHandle::getBucketOwners)).isEqualTo(owners);
           assertThat(scenario.readChanges()).endsWith("-U " + key + "=b", "+U " + key + "=c");
         });
+  }
+
+  @Test
+  void appliesEveryCommitIfBucketsMoveAwayAndBackDuringRound() {
+    Scenario.runWideScenario(
+        16,
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          scenario.commitRows(Scenario.putRange(10_000, 13_000, "x".repeat(1000)));
+          SimulatedNode committer = scenario.findCommitter();
+          SimulatedNode paused = scenario.findOtherNode(committer);
+          awaitOwnerCount(scenario, committer, 4);
+          paused.getProcess().pauseProcess(Duration.ofSeconds(3));
+          awaitOwnerCount(scenario, committer, 3);
+          var prepares = new CompletableFuture<Void>();
+          cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("hasSpaceForCommits") && !call.node.equals(committer)) {
+              prepares.join();
+            }
+            return call.invokeMethod();
+          });
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          var results =
+              new ArrayList<>(
+                  List.of(
+                      submitCommit(scenario, committer, 1, Scenario.putRange(1000, 1100, "a"))));
+          scenario.sleepSeconds(4);
+          for (long key = 2000; key < 2040; key++) {
+            List<History.Operation> row = List.of(put(key, "b"));
+            results.add(
+                scenario.callTable(committer, table -> TABLE.submitCommit(table, null, 0, row)));
+          }
+
+          // The resumed worker gets its buckets back as the second group closes, and loses them
+          // again.
+          prepares.complete(null);
+          scenario.sleepSeconds(1);
+          paused.getProcess().pauseProcess(Duration.ofSeconds(5));
+          scenario.sleepSeconds(3);
+          update.release().complete(null);
+
+          assertThat(scenario.scanRows(awaitSnapshotIds(results).getLast()).keySet())
+              .containsAll(LongStream.range(2000, 2040).boxed().toList());
+        });
+  }
+
+  private static void awaitOwnerCount(Scenario scenario, SimulatedNode committer, int ownerCount) {
+    scenario.cluster.waitUntil(
+        "the table has ownerCount=" + ownerCount,
+        () ->
+            Set.copyOf(scenario.callTable(committer, TableHandle::getBucketOwners)).size()
+                == ownerCount);
   }
 
   @Test
