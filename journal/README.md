@@ -8,6 +8,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [The commit path](commit-path.md)
 - [The stages of the write path on one machine](write-path-stages.md)
 - [A model of overlapping rounds before their code](protocol-model.md)
+- [Overlapping rounds and pushed publication](overlapping-rounds.md)
 - [One put for each owner and snapshot](batched-puts.md)
 - [Commit shapes, bulk loads and recovery](commit-shapes.md)
 - [Large commits](large-commits.md)
@@ -48,6 +49,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Reading changes and keys from their owners](partitioned-delivery.md)
 - [Partitioned delivery in Python](python-partitioned-delivery.md)
 - [Packing the changelog for delivery](packed-delivery.md)
+- [Storing the changelog packed](packed-changelog.md)
 - [Filters on change streams](stream-filters.md)
 
 ## File service
