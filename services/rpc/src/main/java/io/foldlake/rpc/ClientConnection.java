@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ClientConnection extends Connection {
-  private static final long TICK_MILLIS = 250;
   private static final int KEEP_ALIVE_TICKS = 8;
   private static final int RETIRE_TICKS = 4;
   private static final int CLOSE_TICKS = 80;
@@ -34,7 +32,6 @@ final class ClientConnection extends Connection {
   private static final int SLOW_PEER_RETIRE_TICKS = 32;
 
   private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
-  private boolean isTickScheduled;
   private boolean isRetired;
   private boolean hasReceivedInput;
 
@@ -74,7 +71,6 @@ final class ClientConnection extends Connection {
           return null;
         });
     expectAnswer();
-    scheduleTick();
     if (!channel.isOpen()) {
       failPendingCalls();
     }
@@ -87,15 +83,11 @@ final class ClientConnection extends Connection {
     }
   }
 
-  private void scheduleTick() {
-    if (!isTickScheduled && channel.isOpen()) {
-      isTickScheduled = true;
-      channel.eventLoop().schedule(this::checkLiveness, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  /** Runs at each tick of the {@link LivenessTicker}. */
+  void checkLiveness() {
+    if (!isAnswerExpected && !isRetired && callsById.isEmpty()) {
+      return;
     }
-  }
-
-  private void checkLiveness() {
-    isTickScheduled = false;
     silentTickCount++;
     if (!isAnswerExpected && silentTickCount >= KEEP_ALIVE_TICKS) {
       expectAnswer();
@@ -106,11 +98,9 @@ final class ClientConnection extends Connection {
         isAnswerExpected && silentTickCount >= RETIRE_TICKS && silentTickCount >= getRetireTicks();
     if (silentTickCount >= CLOSE_TICKS) {
       closeAfterFailure(
-          new IOException("received nothing for duration_ms=" + CLOSE_TICKS * TICK_MILLIS));
+          new IOException("received nothing for duration_ms=" + CLOSE_TICKS * LivenessTicker.TICK_MILLIS));
     } else if (isRetired && callsById.isEmpty()) {
       channel.close();
-    } else if (isAnswerExpected || !callsById.isEmpty()) {
-      scheduleTick();
     }
   }
 

@@ -71,6 +71,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Map<WorkClass, EventLoop> dedicatedLoops;
   private final String localAddress;
   private final Map<PeerKey, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<EventLoop, LivenessTicker> tickers = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
   private final AtomicLong lastCallId = new AtomicLong();
   private volatile CallObserver observer = (_, _, _) -> {};
@@ -336,6 +337,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       }
       var opened = new ClientConnection(channel, workClass, quota, counters);
       opened.installHandlers(CLIENT_IDLE_TIMEOUT);
+      tickers.computeIfAbsent(eventLoop, LivenessTicker::new).addConnection(opened);
       // Name resolution blocks, and is repeated because a replaced node can have a new address.
       scheduler
           .submit(() -> new InetSocketAddress(host, port))
