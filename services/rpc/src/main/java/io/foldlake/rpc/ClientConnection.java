@@ -6,9 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +31,20 @@ final class ClientConnection extends Connection {
    */
   private static final int SLOW_PEER_RETIRE_TICKS = 32;
 
-  private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
-  private boolean isRetired;
+  private final Map<Long, PendingCall<?>> callsById = new ConcurrentHashMap<>();
+  private volatile boolean isRetired;
   private boolean hasReceivedInput;
 
   /** Whether a message was enqueued after the last byte was received. */
   private boolean isAnswerExpected;
 
+  /** Whether another thread started a call after the last byte was received. */
+  private volatile boolean hasUnansweredDirectCall;
+
   /** The ticks since the last byte was received or {@link #isAnswerExpected} became true. */
   private int silentTickCount;
 
-  private @Nullable Throwable closeCause;
+  private volatile @Nullable Throwable closeCause;
 
   ClientConnection(
       Channel channel, WorkClass workClass, SendQuota quota, TransportCounters counters) {
@@ -52,6 +55,30 @@ final class ClientConnection extends Connection {
 
   boolean acceptsCalls() {
     return !isRetired && channel.isOpen();
+  }
+
+  /** Sends {@code request} on the calling thread, or returns false. Thread-safe. */
+  boolean tryStartCallDirectly(
+      PendingCall<?> call, OutboundMessage request, WorkClass threadClass) {
+    if (!acceptsCalls()) {
+      return false;
+    }
+    long callId = request.callId;
+    callsById.put(callId, call);
+    hasUnansweredDirectCall = true;
+    if (!tryWriteDirectly(request, threadClass)) {
+      // A concurrent close can have failed the call, which must then not be sent.
+      return callsById.remove(callId) == null;
+    }
+    call.result()
+        .exceptionally(_ -> {
+          callsById.remove(callId);
+          return null;
+        });
+    if (!channel.isOpen()) {
+      failPendingCall(callId);
+    }
+    return true;
   }
 
   void startCall(PendingCall<?> call, OutboundMessage request) {
@@ -85,6 +112,9 @@ final class ClientConnection extends Connection {
 
   /** Runs at each tick of the {@link LivenessTicker}. */
   void checkLiveness() {
+    if (hasUnansweredDirectCall) {
+      expectAnswer();
+    }
     if (!isAnswerExpected && !isRetired && callsById.isEmpty()) {
       return;
     }
@@ -98,7 +128,8 @@ final class ClientConnection extends Connection {
         isAnswerExpected && silentTickCount >= RETIRE_TICKS && silentTickCount >= getRetireTicks();
     if (silentTickCount >= CLOSE_TICKS) {
       closeAfterFailure(
-          new IOException("received nothing for duration_ms=" + CLOSE_TICKS * LivenessTicker.TICK_MILLIS));
+          new IOException(
+              "received nothing for duration_ms=" + CLOSE_TICKS * LivenessTicker.TICK_MILLIS));
     } else if (isRetired && callsById.isEmpty()) {
       channel.close();
     }
@@ -120,6 +151,7 @@ final class ClientConnection extends Connection {
   @Override
   public void channelRead(ChannelHandlerContext context, Object data) {
     hasReceivedInput = true;
+    hasUnansweredDirectCall = false;
     isAnswerExpected = false;
     silentTickCount = 0;
     super.channelRead(context, data);
@@ -141,10 +173,15 @@ final class ClientConnection extends Connection {
   }
 
   private void failPendingCalls() {
-    List<PendingCall<?>> calls = List.copyOf(callsById.values());
-    callsById.clear();
-    String reason =
-        closeCause == null ? "the connection was refused or closed" : closeCause.toString();
-    calls.forEach(call -> call.failCall(reason, closeCause));
+    callsById.keySet().forEach(this::failPendingCall);
+  }
+
+  private void failPendingCall(long callId) {
+    PendingCall<?> call = callsById.remove(callId);
+    Throwable cause = closeCause;
+    if (call != null) {
+      call.failCall(
+          cause == null ? "the connection was refused or closed" : cause.toString(), cause);
+    }
   }
 }

@@ -3,6 +3,8 @@ package io.foldlake.rpc;
 import io.foldlake.runtime.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * One end of a socket. The lanes take turns of at most {@link #TURN_BYTES}, so a small message
  * waits for two turns and the socket buffer, never for a whole large message.
  *
- * <p>Confined to the channel's I/O thread.
+ * <p>Confined to the channel's I/O thread, except for {@link #tryWriteDirectly}.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 abstract class Connection extends ChannelInboundHandlerAdapter {
@@ -45,7 +47,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private final FrameReader reader;
   private final List<SequencedSet<OutboundMessage>> lanes = new ArrayList<>();
+  private final DirectWriter directWriter;
+  private final ChannelFutureListener writeListener = this::finishWrite;
   private boolean isWriteScheduled;
+
+  /** The buffers in the pipeline that the kernel has not accepted yet. */
+  private int pendingWriteCount;
 
   Connection(
       Channel channel, SendQuota quota, ReceiveQuota receiveQuota, TransportCounters counters) {
@@ -53,6 +60,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.quota = quota;
     this.counters = counters;
+    directWriter = new DirectWriter(channel, this::scheduleWrite, this::closeAfterFailure);
     for (int lane = 0; lane < OutboundMessage.LANE_COUNT; lane++) {
       lanes.add(new LinkedHashSet<>());
     }
@@ -68,10 +76,30 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     channel
         .closeFuture()
         .addListener(_ -> {
+          directWriter.close();
           discardQueuedMessages();
           // A close can occur inside a read, which still uses the partial messages.
           NettyTransport.executeIfRunning(channel.eventLoop(), reader::discardPartialMessages);
         });
+  }
+
+  /**
+   * Sends {@code message} on the calling thread if the socket is idle, or returns false. The I/O
+   * thread never does so: it batches its messages until its reads have ended. Nor does a thread
+   * below {@code COMMIT} or the connection's class, since others wait while it is preempted.
+   */
+  final boolean tryWriteDirectly(OutboundMessage message, WorkClass threadClass) {
+    int frameBytes = FrameHeader.SIZE_BYTES + message.sizeBytes;
+    if (threadClass.compareTo(WorkClass.COMMIT) > 0
+        || threadClass.compareTo(workClass) > 0
+        || frameBytes > TURN_BYTES
+        || channel.eventLoop().inEventLoop()
+        || !directWriter.tryWriteMessage(message, workClass)) {
+      return false;
+    }
+    counters.directWriteCount.increment();
+    counters.getTraffic(workClass).sentBytes().add(frameBytes);
+    return true;
   }
 
   /** Returns false if the quota refuses the message. A closed connection discards it. */
@@ -83,7 +111,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     lanes.get(message.lane).add(message);
-    scheduleWrite();
+    if (directWriter.tryAcquireForEventLoop()) {
+      scheduleWrite();
+    }
     return true;
   }
 
@@ -111,7 +141,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private void writeTurns() {
     boolean hasMore = false;
-    if (channel.isActive() && channel.isWritable()) {
+    if (channel.isActive()
+        && channel.isWritable()
+        && hasQueuedMessages()
+        && directWriter.tryAcquireForEventLoop()) {
       try {
         for (SequencedSet<OutboundMessage> lane : lanes) {
           if (!lane.isEmpty()) {
@@ -146,16 +179,38 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
           < FrameHeader.SIZE_BYTES + Math.min(1, message.getRemainingBytes())) {
         break;
       }
+      int frameBytes =
+          Math.min(FrameHeader.SIZE_BYTES + message.getRemainingBytes(), output.writableBytes());
       message.writeFrame(
-          output,
+          output.nioBuffer(output.writerIndex(), frameBytes),
           workClass,
-          Math.min(message.getRemainingBytes(), output.writableBytes() - FrameHeader.SIZE_BYTES));
+          frameBytes - FrameHeader.SIZE_BYTES);
+      output.writerIndex(output.writerIndex() + frameBytes);
       if (message.getRemainingBytes() == 0) {
         quota.release(lane.removeFirst());
       }
     }
     counters.getTraffic(workClass).sentBytes().add(output.readableBytes());
-    channel.write(output, channel.voidPromise());
+    pendingWriteCount++;
+    channel.write(output).addListener(writeListener);
+  }
+
+  private void finishWrite(ChannelFuture write) {
+    pendingWriteCount--;
+    if (!write.isSuccess()) {
+      closeAfterFailure(write.cause());
+    } else if (pendingWriteCount == 0 && !hasQueuedMessages() && !workClass.isElastic()) {
+      directWriter.releaseFromEventLoop();
+    }
+  }
+
+  private boolean hasQueuedMessages() {
+    for (SequencedSet<OutboundMessage> lane : lanes) {
+      if (!lane.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

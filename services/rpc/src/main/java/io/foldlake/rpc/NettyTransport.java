@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                             receiveQuota,
                             counters,
                             handlers,
+                            scheduler,
                             connections,
                             dedicatedLoops)
                         .installHandlers(SERVER_IDLE_TIMEOUT);
@@ -244,7 +246,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void startRemoteCall(PendingCall<?> call, Object request) {
-
     var message =
         new OutboundMessage(
             OutboundMessage.Kind.REQUEST,
@@ -259,13 +260,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     key,
                     Objects.requireNonNullElseGet(
                         dedicatedLoops.get(key.workClass()), eventLoops::next)));
-    peer.eventLoop.execute(() -> {
-      try {
-        peer.getConnection().startCall(call, message);
-      } catch (RuntimeException e) {
-        reportFailure(call, e);
-      }
-    });
+    peer.startCall(call, message);
   }
 
   private static void reportFailure(PendingCall<?> call, Throwable failure) {
@@ -296,14 +291,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private record PeerKey(String address, WorkClass workClass) {}
 
-  /** The current connection of one class to one address. Confined to {@link #eventLoop}. */
+  /** The current connection of one class to one address. Only {@link #eventLoop} replaces it. */
   private final class Peer {
-    final EventLoop eventLoop;
+    private final EventLoop eventLoop;
     private final WorkClass workClass;
     private final String host;
     private final int port;
     private final SendQuota quota = new SendQuota(maxQueuedBytes);
-    private @Nullable ClientConnection connection;
+
+    /** The calls in the event loop's task queue, which a direct write must not overtake. */
+    private final AtomicInteger queuedCallCount = new AtomicInteger();
+
+    private volatile @Nullable ClientConnection connection;
 
     Peer(PeerKey key, EventLoop eventLoop) {
       String address = key.address();
@@ -314,7 +313,26 @@ public final class NettyTransport implements Transport, AutoCloseable {
       port = Integer.parseInt(address.substring(separatorIndex + 1));
     }
 
-    ClientConnection getConnection() {
+    void startCall(PendingCall<?> call, OutboundMessage request) {
+      ClientConnection current = connection;
+      if (current != null
+          && queuedCallCount.get() == 0
+          && current.tryStartCallDirectly(call, request, scheduler.getWorkClass())) {
+        return;
+      }
+      queuedCallCount.incrementAndGet();
+      eventLoop.execute(() -> {
+        try {
+          getConnection().startCall(call, request);
+        } catch (RuntimeException e) {
+          reportFailure(call, e);
+        } finally {
+          queuedCallCount.decrementAndGet();
+        }
+      });
+    }
+
+    private ClientConnection getConnection() {
       if (connection == null || !connection.acceptsCalls()) {
         connection = openConnection();
       }

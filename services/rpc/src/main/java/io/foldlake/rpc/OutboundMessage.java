@@ -1,7 +1,6 @@
 package io.foldlake.rpc;
 
 import io.foldlake.runtime.WorkClass;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -45,10 +44,10 @@ final class OutboundMessage {
     return remainingBytes;
   }
 
-  /** Appends a frame with the next {@code payloadBytes} of the message to {@code output}. */
-  void writeFrame(ByteBuf output, WorkClass workClass, int payloadBytes) {
-    ByteBuffer frame =
-        output.nioBuffer(output.writerIndex(), FrameHeader.SIZE_BYTES + payloadBytes);
+  /**
+   * Writes a header and the next {@code payloadBytes} of the message at index 0 of {@code frame}.
+   */
+  void writeFrame(ByteBuffer frame, WorkClass workClass, int payloadBytes) {
     ByteBuffer payload = frame.slice(FrameHeader.SIZE_BYTES, payloadBytes);
     while (payload.hasRemaining()) {
       ByteBuffer part = parts.get(partIndex);
@@ -71,7 +70,6 @@ final class OutboundMessage {
             payloadBytes,
             checksum)
         .encodeTo(frame);
-    output.writerIndex(output.writerIndex() + FrameHeader.SIZE_BYTES + payloadBytes);
     remainingBytes -= payloadBytes;
   }
 }

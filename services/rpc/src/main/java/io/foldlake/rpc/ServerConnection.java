@@ -2,6 +2,7 @@ package io.foldlake.rpc;
 
 import io.foldlake.rpc.OutboundMessage.Kind;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The answering end of a socket. */
 final class ServerConnection extends Connection {
   private final HandlerRegistry handlers;
+  private final Scheduler scheduler;
   private final ConnectionLimiter connections;
   private final Map<WorkClass, EventLoop> dedicatedLoops;
   private boolean isAdmitted;
@@ -30,10 +32,12 @@ final class ServerConnection extends Connection {
       ReceiveQuota receiveQuota,
       TransportCounters counters,
       HandlerRegistry handlers,
+      Scheduler scheduler,
       ConnectionLimiter connections,
       Map<WorkClass, EventLoop> dedicatedLoops) {
     super(channel, quota, receiveQuota, counters);
     this.handlers = handlers;
+    this.scheduler = scheduler;
     this.connections = connections;
     this.dedicatedLoops = dedicatedLoops;
   }
@@ -111,8 +115,16 @@ final class ServerConnection extends Connection {
             new OutboundMessage(Kind.RESPONSE, callId, MessageCodec.encodeMessage("", response)))
         .exceptionally(
             failure -> encodeFailure(callId, Failure.fromThrowable(Futures.unwrapFailure(failure))))
-        .thenAccept(answer ->
-            NettyTransport.executeIfRunning(channel.eventLoop(), () -> sendAnswer(answer)));
+        .thenAccept(this::submitAnswer);
+  }
+
+  /** Runs on the thread that completed the handler's result. */
+  private void submitAnswer(OutboundMessage answer) {
+    if (channel.eventLoop().inEventLoop()) {
+      sendAnswer(answer);
+    } else if (!tryWriteDirectly(answer, scheduler.getWorkClass())) {
+      NettyTransport.executeIfRunning(channel.eventLoop(), () -> sendAnswer(answer));
+    }
   }
 
   private void sendAnswer(OutboundMessage answer) {

@@ -20,6 +20,7 @@ final class TransportCounters {
   record Calls(LongAdder count, LongAdder bytes) {}
 
   final LongAdder connectCount = new LongAdder();
+  final LongAdder directWriteCount = new LongAdder();
   private final Map<WorkClass, Traffic> trafficByClass = new EnumMap<>(WorkClass.class);
   private final Map<String, Calls> callsByMethod = new ConcurrentHashMap<>();
 
@@ -52,6 +53,7 @@ final class TransportCounters {
     SortedMap<String, Long> values =
         new TreeMap<>(
             Map.of("transport_connect_count", connectCount.sum(), "transport_call_count", 0L));
+    values.put("transport_direct_write_count", directWriteCount.sum());
     trafficByClass.forEach((workClass, traffic) -> {
       for (String prefix : List.of("transport", "transport_" + workClass.getLabel())) {
         values.merge(prefix + "_sent_bytes", traffic.sentBytes.sum(), Long::sum);
