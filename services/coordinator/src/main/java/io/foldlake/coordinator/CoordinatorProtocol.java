@@ -1,5 +1,6 @@
 package io.foldlake.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Outcome;
@@ -103,6 +104,7 @@ final class CoordinatorProtocol {
   /** {@code tokens} is null if the caller's copy is current. */
   record TokenList(long term, long stateVersion, @Nullable List<TokenState> tokens) {}
 
+@JsonFormat(shape = JsonFormat.Shape.OBJECT) // Every release reads it.
   record VersionList(Map<String, NodeVersion> versionsByNodeId) {}
 
   record TableIdList(List<String> tableIds) {}

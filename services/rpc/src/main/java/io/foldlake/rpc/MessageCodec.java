@@ -33,6 +33,7 @@ public final class MessageCodec {
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
   private static final ObjectMapper MAPPER =
       RecordCodec.createMapperBuilder()
+          .addModule(new PositionalRecords())
           .addModule(
               new SimpleModule()
                   .addSerializer(ByteBuffer.class, new BufferSerializer())

@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.foldlake.common.FoldlakeException;
 import java.util.Objects;
 
@@ -7,6 +8,7 @@ import java.util.Objects;
  * The release of a node, and the version of its node-to-node messages. Only nodes of one protocol
  * version run together.
  */
+@JsonFormat(shape = JsonFormat.Shape.OBJECT) // Every release reads it.
 public record NodeVersion(String release, int protocolVersion) {
   /** Increases in each release that changes a message, or a format that other nodes read. */
   public static final int PROTOCOL_VERSION = 5;

@@ -20,7 +20,7 @@ class NodeVersionTest {
 
   record LaterRequest(String key, long addedLimit) {}
 
-  private static byte[] encodeMessage(String methodName, Object value) {
+  static byte[] encodeMessage(String methodName, Object value) {
     List<ByteBuffer> parts = MessageCodec.encodeMessage(methodName, value);
     ByteBuffer message = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
     parts.forEach(message::put);
@@ -33,7 +33,7 @@ class NodeVersionTest {
   void refusesAnUnknownField() {
     byte[] message = encodeMessage("", new LaterRequest("a", 7));
     assertThatThrownBy(() -> MessageCodec.decodeMessage(message, EarlierRequest.class))
-        .hasMessageContaining("addedLimit");
+        .hasMessageContainingAll("EarlierRequest", "component_count=1");
   }
 
   @ParameterizedTest

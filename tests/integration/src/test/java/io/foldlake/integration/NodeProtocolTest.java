@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import io.foldlake.rpc.PositionalRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -51,7 +52,9 @@ class NodeProtocolTest {
             "call request.replies: List",
             "call request.replies<0>.count: long",
             "call request.replies<0>: record",
+            "call request.replies<0>=[count]",
             "call request: record",
+            "call request=[replies, mode]",
             "call response: record");
   }
 
@@ -149,6 +152,9 @@ class NodeProtocolTest {
     } else if (type instanceof Class<?> raw) {
       lines.add(
           path + ": " + (raw.isRecord() ? "record" : raw.isEnum() ? "enum" : raw.getSimpleName()));
+      if (PositionalRecords.isPositional(raw)) {
+        lines.add(path + "=" + Stream.of(raw.getRecordComponents()).map(RecordComponent::getName).toList());
+      }
       if (raw.isRecord()) {
         for (RecordComponent field : raw.getRecordComponents()) {
           describeType(path + "." + field.getName(), field.getGenericType(), parents, lines);
