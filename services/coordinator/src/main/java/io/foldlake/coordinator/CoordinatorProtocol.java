@@ -104,7 +104,7 @@ final class CoordinatorProtocol {
   /** {@code tokens} is null if the caller's copy is current. */
   record TokenList(long term, long stateVersion, @Nullable List<TokenState> tokens) {}
 
-@JsonFormat(shape = JsonFormat.Shape.OBJECT) // Every release reads it.
+  @JsonFormat(shape = JsonFormat.Shape.OBJECT) // Every release reads it.
   record VersionList(Map<String, NodeVersion> versionsByNodeId) {}
 
   record TableIdList(List<String> tableIds) {}

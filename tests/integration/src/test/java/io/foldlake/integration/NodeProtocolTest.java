@@ -1,6 +1,5 @@
 package io.foldlake.integration;
 
-import io.foldlake.rpc.PositionalRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -8,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.NodeVersion;
+import io.foldlake.rpc.PositionalRecords;
 import io.foldlake.rpc.RpcMethod;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -153,7 +153,10 @@ class NodeProtocolTest {
       lines.add(
           path + ": " + (raw.isRecord() ? "record" : raw.isEnum() ? "enum" : raw.getSimpleName()));
       if (PositionalRecords.isPositional(raw)) {
-        lines.add(path + "=" + Stream.of(raw.getRecordComponents()).map(RecordComponent::getName).toList());
+        lines.add(
+            path
+                + "="
+                + Stream.of(raw.getRecordComponents()).map(RecordComponent::getName).toList());
       }
       if (raw.isRecord()) {
         for (RecordComponent field : raw.getRecordComponents()) {
