@@ -137,7 +137,6 @@ final class FakeTable {
                 Map.entry("openSnapshotLazily", _ -> openSnapshot()),
                 Map.entry("readHead", _ -> readHead()),
                 Map.entry("readState", _ -> readHead().state()),
-                Map.entry("readState", _ -> readHead().state()),
                 Map.entry(
                     "awaitSnapshotAfter", arguments -> awaitSnapshotAfter((Long) arguments[0])),
                 Map.entry(
