@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
@@ -49,6 +50,14 @@ final class BatchDecoder implements AutoCloseable {
 
   BatchDecoder(BufferAllocator allocator) {
     this.allocator = allocator;
+  }
+
+  /**
+   * Starts to link the zstd library, which would otherwise delay the first compressed batch of all
+   * readers in the process (journal/first-seconds.md). That batch reports a failure to link.
+   */
+  static void loadZstdInBackground() {
+    var unused = CompletableFuture.runAsync(() -> new ZstdDecompressCtx().close());
   }
 
   /** The buffers of a batch, at their offsets in one allocation. Closing it releases that. */

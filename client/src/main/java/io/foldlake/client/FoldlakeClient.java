@@ -66,6 +66,7 @@ public final class FoldlakeClient implements AutoCloseable {
    */
   public synchronized BufferAllocator getAllocator() {
     if (allocator == null) {
+      BatchDecoder.loadZstdInBackground();
       allocator = new RootAllocator();
     }
     return allocator;
