@@ -9,6 +9,7 @@ import io.foldlake.coordinator.InMemoryLogGroup;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.GatewayWarmUp;
@@ -28,6 +29,7 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.store.MemoryObjectStore;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
@@ -65,7 +67,13 @@ final class WarmUp {
           new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
           new ColumnDefinition(2, "amount", ColumnType.of(ColumnType.Kind.INT64), true),
           new ColumnDefinition(3, "category", ColumnType.of(ColumnType.Kind.STRING), true),
-          new ColumnDefinition(4, "text", ColumnType.of(ColumnType.Kind.STRING), true));
+          new ColumnDefinition(4, "text", ColumnType.of(ColumnType.Kind.STRING), true),
+          new ColumnDefinition(5, "count", ColumnType.of(ColumnType.Kind.INT32), true),
+          new ColumnDefinition(
+              6, "price", new ColumnType(ColumnType.Kind.DECIMAL, 12, 2, null), true),
+          new ColumnDefinition(
+              7, "time", new ColumnType(ColumnType.Kind.TIMESTAMP, 0, 6, null), true),
+          new ColumnDefinition(8, "ratio", ColumnType.of(ColumnType.Kind.DOUBLE), true));
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final boolean hasGateway;
@@ -140,7 +148,7 @@ final class WarmUp {
               ServerSettings.createDefault(HEAP_BYTES, 1))) {
         TableHandle table = server.getTableService().openTable(NAME, null);
         if (hasGateway && term > 0) {
-          lookUpRows(server, context.scheduler());
+          sendGatewayRequests(server, context.scheduler());
         }
         for (int snapshot = 0; snapshot < SNAPSHOTS_PER_TERM; snapshot++) {
           sequence++;
@@ -157,25 +165,34 @@ final class WarmUp {
     return commitCount;
   }
 
-  private static void lookUpRows(TableServer server, Scheduler scheduler) {
+  private void sendGatewayRequests(TableServer server, Scheduler scheduler) {
     var keys = new RowBatchBuilder(COLUMNS.subList(0, 1));
     LongStream.range(0, LOOKUP_KEY_COUNT).forEach(key -> keys.addRow(key));
-    GatewayWarmUp.lookUpRows(server.getTableService(), scheduler, NAME, keys.buildBatch());
+    GatewayWarmUp.sendRequests(
+        server.getTableService(), scheduler, NAME, generateRows(), keys.buildBatch());
   }
 
-  private CompletableFuture<CommitResult> submitCommit(TableHandle table, String writerId) {
+  private RowBatch generateRows() {
     var rows = new RowBatchBuilder(COLUMNS);
-    var deletes = new BitSet();
     for (int row = 0; row < ROWS_PER_COMMIT; row++) {
       rows.addRow(
           random.nextLong(KEY_COUNT),
           random.nextLong(1_000_000),
           "category-" + random.nextInt(8),
-          random.nextInt(10) == 0 ? null : Long.toHexString(random.nextLong()));
-      deletes.set(row, random.nextInt(10) == 0);
+          random.nextInt(10) == 0 ? null : Long.toHexString(random.nextLong()),
+          random.nextInt(1000),
+          BigDecimal.valueOf(random.nextLong(100_000), 2),
+          random.nextLong(1L << 50),
+          random.nextDouble());
     }
+    return rows.buildBatch();
+  }
+
+  private CompletableFuture<CommitResult> submitCommit(TableHandle table, String writerId) {
+    var deletes = new BitSet();
+    random.ints(ROWS_PER_COMMIT / 10, 0, ROWS_PER_COMMIT).forEach(deletes::set);
     try (CommitBuilder commit = table.beginCommit(writerId, sequence)) {
-      commit.appendChanges(new ChangeBatch(rows.buildBatch(), deletes));
+      commit.appendChanges(new ChangeBatch(generateRows(), deletes));
       return commit.submitCommit();
     }
   }
