@@ -19,6 +19,20 @@ public final class JvmOptions {
       Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
   private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
 
+  /**
+   * Most code of a snapshot runs a few times a second. With the default thresholds, it stays in the
+   * interpreter for a minute and in slow profiling code for a quarter of an hour.
+   */
+  private static final List<String> COMPILATION_THRESHOLDS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:Tier3InvocationThreshold=30",
+          "-XX:Tier3MinInvocationThreshold=15",
+          "-XX:Tier3CompileThreshold=500",
+          "-XX:Tier3InvokeNotifyFreqLog=7",
+          "-XX:Tier4InvocationThreshold=380",
+          "-XX:Tier4MinInvocationThreshold=120");
+
   private JvmOptions() {}
 
   /** Returns the memory of the machine, or the limit of its container. */
@@ -55,12 +69,15 @@ public final class JvmOptions {
     int coreCount = Runtime.getRuntime().availableProcessors();
     options.add(
         "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
-    // Inlining whole column loops into their callers costs compile time and gains nothing.
-    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    // Inlining large methods and speculating on argument types cost compile time and gain nothing.
     options.addAll(
-        plan.hasTableRole()
-            ? deriveLargeHeapOptions(plan, coreCount)
-            : deriveSmallHeapOptions(config));
+        List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500", "-XX:TypeProfileLevel=0"));
+    if (plan.hasTableRole()) {
+      options.addAll(COMPILATION_THRESHOLDS);
+      options.addAll(deriveLargeHeapOptions(plan, coreCount));
+    } else {
+      options.addAll(deriveSmallHeapOptions(config));
+    }
     String extraOptions =
         Objects.requireNonNullElse(System.getenv(EXTRA_OPTIONS_VARIABLE), "").strip();
     if (!extraOptions.isEmpty()) {
