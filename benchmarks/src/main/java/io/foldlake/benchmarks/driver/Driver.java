@@ -12,6 +12,7 @@ import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.SubtaskAssignment;
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -176,7 +177,11 @@ public final class Driver {
             new TrafficContext(workload, baseSnapshotId, base, violations),
             driverId,
             table,
-            connections);
+            connections,
+            exchange.broadcastValue(
+                "subtask-assignment",
+                SubtaskAssignment.class,
+                () -> SubtaskAssignment.readAssignment(table)));
     try (SideTables sideTables =
         new SideTables(
             client, workload, driverId.selectIndexes(workload.sideTableCount()), violations)) {

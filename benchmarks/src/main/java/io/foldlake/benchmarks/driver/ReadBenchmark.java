@@ -21,6 +21,7 @@ import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
+import io.foldlake.client.SubtaskAssignment;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import java.util.ArrayList;
@@ -275,7 +276,9 @@ public final class ReadBenchmark {
         new TrafficContext(
             workload, firstSnapshotId, RowSummary.mergeSummaries(List.of()), violations);
     List<StreamReader> readers =
-        Subtask.listSubtasks(workload.readers().liveJobs(), 0, workload.bucketCount()).stream()
+        Subtask.listSubtasks(
+                workload.readers().liveJobs(), 0, SubtaskAssignment.readAssignment(table))
+            .stream()
             .map(subtask -> new StreamReader(context, subtask, null))
             .toList();
     try (TaskGroup tasks = new TaskGroup()) {

@@ -5,9 +5,6 @@ import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.SubtaskAssignment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +15,12 @@ import org.jspecify.annotations.Nullable;
 record Subtask(int readerIndex, Projection projection, @Nullable List<Integer> buckets) {
   /** Returns the subtasks that have buckets, numbering the jobs from {@code firstReaderIndex}. */
   static List<Subtask> listSubtasks(
-      List<Workload.Job> jobs, int firstReaderIndex, int bucketCount) {
+      List<Workload.Job> jobs, int firstReaderIndex, SubtaskAssignment assignment) {
     List<Subtask> subtasks = new ArrayList<>();
     for (int index = 0; index < jobs.size(); index++) {
       Workload.Job job = jobs.get(index);
-      var bucketsBySubtask =
-          IntStream.range(0, bucketCount)
-              .boxed()
-              .collect(
-                  Collectors.groupingBy(
-                      bucket -> SubtaskAssignment.selectSubtask(bucket, job.parallelism()),
-                      TreeMap::new,
-                      Collectors.toList()));
-      for (List<Integer> buckets : bucketsBySubtask.values()) {
+      int subtaskCount = Math.min(job.parallelism(), assignment.bucketCount());
+      for (List<Integer> buckets : assignment.divideBuckets(subtaskCount)) {
         subtasks.add(
             new Subtask(
                 firstReaderIndex + index,

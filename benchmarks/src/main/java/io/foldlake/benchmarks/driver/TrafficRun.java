@@ -11,6 +11,7 @@ import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.SubtaskAssignment;
 import io.foldlake.client.Table;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,7 +66,12 @@ final class TrafficRun implements AutoCloseable {
   private volatile double catchUpSecond = Double.NaN;
 
   /** Opens the clients and registers the consumers. */
-  TrafficRun(TrafficContext context, DriverId driverId, Table table, Connections connections)
+  TrafficRun(
+      TrafficContext context,
+      DriverId driverId,
+      Table table,
+      Connections connections,
+      SubtaskAssignment assignment)
       throws InterruptedException {
     this.context = context;
     this.driverId = driverId;
@@ -79,7 +85,7 @@ final class TrafficRun implements AutoCloseable {
             .map(index -> new ChangeWriter(context, statistics, index))
             .toList();
     analysts = new Analysts(context);
-    createReaders(connections);
+    createReaders(connections, assignment);
     consumers.put(LIVE_CONSUMER_PREFIX + driverId.index(), liveReaders);
     consumers.put(PAUSED_CONSUMER_PREFIX + "_" + driverId.index(), pausedReaders);
     consumers.values().removeIf(List::isEmpty);
@@ -105,10 +111,9 @@ final class TrafficRun implements AutoCloseable {
     }
   }
 
-  private void createReaders(Connections connections) {
+  private void createReaders(Connections connections, SubtaskAssignment assignment) {
     Workload.Readers readers = workload.readers();
-    List<Subtask> liveSubtasks =
-        Subtask.listSubtasks(readers.liveJobs(), 0, table.getBucketCount());
+    List<Subtask> liveSubtasks = Subtask.listSubtasks(readers.liveJobs(), 0, assignment);
     for (int index : selectStreams(liveSubtasks.size())) {
       Subtask subtask = liveSubtasks.get(index);
       liveReaders.add(
@@ -116,9 +121,7 @@ final class TrafficRun implements AutoCloseable {
     }
     List<Subtask> pausedSubtasks =
         Subtask.listSubtasks(
-            Stream.ofNullable(readers.pausedJob()).toList(),
-            readers.liveJobs().size(),
-            table.getBucketCount());
+            Stream.ofNullable(readers.pausedJob()).toList(), readers.liveJobs().size(), assignment);
     for (int index : driverId.selectIndexes(pausedSubtasks.size())) {
       pausedReaders.add(
           createReader(

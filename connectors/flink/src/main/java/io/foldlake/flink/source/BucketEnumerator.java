@@ -49,6 +49,10 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private final Table table;
   private final EnumeratorState initialState;
   private final List<BucketSplit> unassignedSplits;
+
+  /** Read once, so that each split has one subtask also if the owners change. */
+  private final SubtaskAssignment assignment;
+
   private final Map<Integer, BucketSplit> checkpointedSplits = new HashMap<>();
   private final Set<Integer> inFlightBuckets = new HashSet<>();
   private final CheckpointAlignment alignment;
@@ -80,6 +84,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       initialState = restoredState == null ? createState(source, table) : restoredState;
       checkState(source, initialState);
       unassignedSplits = new ArrayList<>(initialState.unassignedSplits());
+      assignment = SubtaskAssignment.readAssignment(table);
       isScanning = initialState.isScanning();
       isPinned = isScanning;
       isCheckpointed = restoredState != null;
@@ -193,13 +198,11 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
     if (source.hasIdleTimeout()) {
       collectSplitsForSingleReader(subtaskId);
     } else {
+      Set<Integer> buckets =
+          Set.copyOf(assignment.divideBuckets(context.currentParallelism()).get(subtaskId));
       assignSplits(
           subtaskId,
-          unassignedSplits.stream()
-              .filter(split ->
-                  SubtaskAssignment.selectSubtask(split.bucket(), context.currentParallelism())
-                      == subtaskId)
-              .toList());
+          unassignedSplits.stream().filter(split -> buckets.contains(split.bucket())).toList());
     }
   }
 
