@@ -23,6 +23,7 @@ final class ChangelogMerger implements AutoCloseable {
   private final ChangelogRequest request;
   private final ChangelogPartition.TicketEncoder tickets;
   private final BucketLocator locator;
+  private final PartitionPlanner planner;
   private final List<ChangelogPartition> partitions = new ArrayList<>();
 
   /** The partitions that have not finished the snapshot after {@link #position}. */
@@ -37,6 +38,7 @@ final class ChangelogMerger implements AutoCloseable {
     this.tickets = tickets;
     position = request.afterSnapshotId();
     locator = new BucketLocator(table, LOCATION_REFRESH_INTERVAL);
+    planner = new PartitionPlanner(request.buckets(), table.getPool()::findNodeGateway);
   }
 
   /** Waits until the request is accepted, and returns the schema of the first batch. */
@@ -50,9 +52,7 @@ final class ChangelogMerger implements AutoCloseable {
   private void startSnapshot() {
     GatewayPool pool = table.getPool();
     Set<ChangelogPartition.Assignment> assignments =
-        new LinkedHashSet<>(
-            PartitionPlanner.planPartitions(
-                locator.getLocations(position), request.buckets(), pool::findNodeGateway));
+        new LinkedHashSet<>(planner.planPartitions(locator.getLocations(position)));
     int partitionCount = assignments.size();
     for (ChangelogPartition partition : List.copyOf(partitions)) {
       if (partition.hasMoved() || !assignments.remove(partition.getAssignment())) {

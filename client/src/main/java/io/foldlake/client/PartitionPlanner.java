@@ -9,30 +9,55 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the changelog files of a reader among the gateways of the nodes that write them. */
 final class PartitionPlanner {
-  private PartitionPlanner() {}
+  private final @Nullable Set<Integer> selectedBuckets;
+  private final Function<String, @Nullable Gateway> findGateway;
+
+  // The inputs and the result of the last plan, since they rarely change between two snapshots.
+  private List<String> owners = List.of();
+  private List<String> selectedOwners = List.of();
+  private Map<String, Optional<Gateway>> gateways = Map.of();
+  private List<Assignment> assignments = List.of(Assignment.ALL_FILES);
+
+  /** {@code selectedBuckets} is null for all. */
+  PartitionPlanner(
+      @Nullable List<Integer> selectedBuckets, Function<String, @Nullable Gateway> findGateway) {
+    this.selectedBuckets = selectedBuckets == null ? null : new HashSet<>(selectedBuckets);
+    this.findGateway = findGateway;
+  }
 
   /**
    * Returns assignments that include every bucket once. Any gateway gets the files of the owners
    * that the client cannot reach, and those of the owners without {@code selectedBuckets} go with
    * another partition.
    */
-  static List<Assignment> planPartitions(
-      BucketLocator.Locations locations,
-      @Nullable List<Integer> selectedBuckets,
-      Function<String, @Nullable Gateway> findGateway) {
-    List<String> owners = locations.changelogNodes();
-    Set<Integer> selected = selectedBuckets == null ? null : new HashSet<>(selectedBuckets);
-    Map<String, Optional<Gateway>> gateways = new LinkedHashMap<>();
-    for (int bucket = 0; bucket < owners.size(); bucket++) {
-      if (selected == null || selected.contains(bucket)) {
-        gateways.computeIfAbsent(
-            owners.get(bucket), nodeId -> Optional.ofNullable(findGateway.apply(nodeId)));
-      }
+  List<Assignment> planPartitions(BucketLocator.Locations locations) {
+    boolean hasNewOwners = !owners.equals(locations.changelogNodes());
+    owners = locations.changelogNodes();
+    if (hasNewOwners) {
+      selectedOwners =
+          IntStream.range(0, owners.size())
+              .filter(bucket -> selectedBuckets == null || selectedBuckets.contains(bucket))
+              .mapToObj(owners::get)
+              .distinct()
+              .toList();
     }
+    Map<String, Optional<Gateway>> currentGateways = new LinkedHashMap<>();
+    for (String owner : selectedOwners) {
+      currentGateways.put(owner, Optional.ofNullable(findGateway.apply(owner)));
+    }
+    if (hasNewOwners || !currentGateways.equals(gateways)) {
+      gateways = currentGateways;
+      assignments = groupBuckets();
+    }
+    return assignments;
+  }
+
+  private List<Assignment> groupBuckets() {
     if (gateways.values().stream().allMatch(Optional::isEmpty)) {
       return List.of(Assignment.ALL_FILES);
     }

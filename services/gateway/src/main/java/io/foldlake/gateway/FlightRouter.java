@@ -34,7 +34,6 @@ import io.foldlake.gateway.sql.FlightSqlService;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.server.owner.TaskQueue;
 import io.foldlake.table.metadata.TableDefinition;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -66,22 +65,8 @@ final class FlightRouter {
         }
       };
 
-  /**
-   * One snapshot wakes every change stream, and each that converts a batch takes a thread and
-   * memory.
-   */
-  private static final int STREAM_TASK_COUNT =
-      Math.clamp(
-          Math.min(
-              Runtime.getRuntime().maxMemory() >> 26,
-              2L * Runtime.getRuntime().availableProcessors()),
-          4,
-          256);
-
   private final GatewayContext context;
   private final ChangelogCache changelogCache;
-  private final TaskQueue liveStreamTasks;
-  private final TaskQueue laggingStreamTasks;
   private final FlightSqlService sql;
   private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
   private final ServerServiceDefinition.Builder service =
@@ -91,8 +76,6 @@ final class FlightRouter {
     this.context = context;
     this.changelogCache = changelogCache;
     this.sql = sql;
-    liveStreamTasks = createStreamQueue(context, WorkClass.INTERACTIVE);
-    laggingStreamTasks = createStreamQueue(context, WorkClass.BULK);
     addMethod(
         FlightServiceGrpc.getGetFlightInfoMethod(),
         ErrorCode.TEMPORARILY_REFUSED,
@@ -185,15 +168,11 @@ final class FlightRouter {
                 call,
                 new ChangeSource(context, changelogCache, call, request),
                 task ->
-                    (call.getWorkClass().isElastic() ? laggingStreamTasks : liveStreamTasks)
-                        .addTask(task, 0));
+                    changelogCache
+                        .getEncodingExecutor(!call.getWorkClass().isElastic())
+                        .execute(task));
     pump.wakeUp();
     return pump;
-  }
-
-  private static TaskQueue createStreamQueue(GatewayContext context, WorkClass workClass) {
-    return new TaskQueue(
-        context.scheduler().getExecutor(workClass), STREAM_TASK_COUNT, Long.MAX_VALUE);
   }
 
   private CallListener startExchange(FlightCall call, ByteRange message) {

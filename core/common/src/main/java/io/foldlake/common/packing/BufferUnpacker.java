@@ -66,7 +66,7 @@ public final class BufferUnpacker {
     byte[] entries = readEntries(entryOffsets);
     byte[] output = reserveStagedBytes(dataTarget.capacity());
     int end = 0;
-    offsetsTarget.putInt(0, 0);
+    int[] offsets = new int[rowCount + 1];
     for (int row = 0; row < rowCount; row++) {
       int start = entryOffsets[(int) codes[row]];
       int length = entryOffsets[(int) codes[row] + 1] - start;
@@ -77,8 +77,9 @@ public final class BufferUnpacker {
         setWord(output, end + copied, getWord(entries, start + copied));
       }
       end += length;
-      offsetsTarget.putInt((row + 1) * Integer.BYTES, end);
+      offsets[row + 1] = end;
     }
+    offsetsTarget.asIntBuffer().put(offsets);
     dataTarget.put(0, output, 0, end);
   }
 

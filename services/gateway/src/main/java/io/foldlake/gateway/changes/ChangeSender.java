@@ -211,7 +211,7 @@ final class ChangeSender {
     // The stream can close and release its segment during the task.
     ByteBuf memory = stored.memory().retain();
     return cache
-        .submitLoad(stored.isLive(), () -> convertBatch(converter, stored))
+        .submitConversion(stored.isLive(), () -> convertBatch(converter, stored))
         .whenComplete((_, _) -> memory.release());
   }
 

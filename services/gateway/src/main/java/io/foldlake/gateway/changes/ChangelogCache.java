@@ -3,11 +3,13 @@ package io.foldlake.gateway.changes;
 import io.foldlake.gateway.call.GatewayCounters;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
+import io.foldlake.server.owner.TaskQueue;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -24,6 +26,18 @@ public final class ChangelogCache {
 
   /** What an entry is assumed to hold on the heap. */
   static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
+
+  /**
+   * One snapshot wakes every change stream, and each that converts a batch takes a thread and
+   * memory.
+   */
+  private static final int ENCODING_TASK_COUNT =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().maxMemory() >> 26,
+              2L * Runtime.getRuntime().availableProcessors()),
+          4,
+          256);
 
   /**
    * How a missing entry is loaded.
@@ -45,12 +59,28 @@ public final class ChangelogCache {
   private final Region laggingRegion = new Region();
   private final long maxRegionBytes;
   private final DecodedColumnCache decodedColumns;
+  private final Executor liveEncodingExecutor;
+  private final Executor laggingEncodingExecutor;
 
   public ChangelogCache(Scheduler scheduler, long maxBytes, GatewayCounters counters) {
     this.scheduler = scheduler;
     this.counters = counters;
     this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
     this.maxRegionBytes = maxBytes / 2;
+    this.liveEncodingExecutor = createEncodingExecutor(scheduler, true);
+    this.laggingEncodingExecutor = createEncodingExecutor(scheduler, false);
+  }
+
+  private static Executor createEncodingExecutor(Scheduler scheduler, boolean isLive) {
+    TaskQueue tasks =
+        new TaskQueue(
+            scheduler.getExecutor(getWorkClass(isLive)), ENCODING_TASK_COUNT, Long.MAX_VALUE);
+    return task -> tasks.addTask(task, 0);
+  }
+
+  /** Returns the executor on which live or lagging readers decode and encode batches. */
+  public Executor getEncodingExecutor(boolean isLive) {
+    return isLive ? liveEncodingExecutor : laggingEncodingExecutor;
   }
 
   /**
@@ -86,14 +116,20 @@ public final class ChangelogCache {
 
   /** Runs {@code load} in the work class of a live or a lagging reader. */
   <T> CompletableFuture<T> submitLoad(boolean isLive, Supplier<T> load) {
-    return scheduler.submit(
-        getWorkClass(isLive),
-        () -> {
-          if (!isLive) {
-            scheduler.getCommitGate().awaitTurn();
-          }
-          return load.get();
-        });
+    return scheduler.submit(getWorkClass(isLive), () -> runLoad(isLive, load));
+  }
+
+  /** As {@link #submitLoad}, on {@link #getEncodingExecutor}. */
+  <T> CompletableFuture<T> submitConversion(boolean isLive, Supplier<T> conversion) {
+    return CompletableFuture.supplyAsync(
+        () -> runLoad(isLive, conversion), getEncodingExecutor(isLive));
+  }
+
+  private <T> T runLoad(boolean isLive, Supplier<T> load) {
+    if (!isLive) {
+      scheduler.getCommitGate().awaitTurn();
+    }
+    return load.get();
   }
 
   static WorkClass getWorkClass(boolean isLive) {
