@@ -117,6 +117,24 @@ class DebeziumReplayTest extends DebeziumEventTest {
     assertImports("deferrable_" + hasEqualRows, source);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"postgresql", "mysql"})
+  void appliesChangesAfterInsertOfRowThatIsAlreadyStored(String connector) throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.runInOneTransaction(() -> {
+      source.insertRows(1, 2);
+      source.updateRow(1, true, false);
+      source.deleteRow(2);
+    });
+    source.events.replaceAll(event -> event.replace("postgresql", connector));
+    Table table = createTable("already_stored_" + connector);
+    importEvents(table, source.events.subList(0, 2));
+
+    runImport(table, source.events, "--reapply-events");
+
+    assertRows(table, source);
+  }
+
   @Test
   void refusesToResumeAmongManyDuplicateKeys() throws IOException {
     DebeziumSource source = new DebeziumSource(true);

@@ -24,6 +24,7 @@ final class DebeziumSource {
   private int lsn = 100;
   private int previousCommitLsn;
   private int transactionId = 1;
+  private boolean isTransactionOpen;
 
   DebeziumSource(boolean hasFullIdentity) {
     this.hasFullIdentity = hasFullIdentity;
@@ -52,7 +53,19 @@ final class DebeziumSource {
             .replace('\'', '"'));
   }
 
+  void runInOneTransaction(Runnable statements) {
+    isTransactionOpen = true;
+    statements.run();
+    isTransactionOpen = false;
+    commitTransaction();
+  }
+
   private void commitTransaction() {
+    if (isTransactionOpen) {
+      lsn += 10;
+      return;
+    }
+
     previousCommitLsn = lsn + 5;
     lsn += 10;
     transactionId++;

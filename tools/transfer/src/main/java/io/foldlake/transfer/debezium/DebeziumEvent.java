@@ -65,6 +65,11 @@ public record DebeziumEvent(
     return source.path("connector").asText().equals("postgresql");
   }
 
+  /** Returns whether the event names a connector other than that of PostgreSQL. */
+  boolean isFromOtherDatabase() {
+    return source().has("connector") && !isFromPostgres();
+  }
+
   /** Returns whether this inserts a request for a blocking snapshot, which can have a filter. */
   public boolean isSnapshotSignal() {
     return operation == 'c'

@@ -41,11 +41,18 @@ final class DuplicateKeys {
   private int rowCount;
   private boolean hasUnknownRows;
 
+  /**
+   * Whether the transaction has changed a key. Only then can two rows of one key be equal;
+   * otherwise the table already had the row, as after a load or a replay.
+   */
+  private boolean hasKeyChange;
+
   /** {@code encodedRows} is a result of {@link #encodeRows}. */
   DuplicateKeys(TargetTable table, ChangeDecoder decoder, @Nullable List<Long> encodedRows) {
     this.table = table;
     this.decoder = decoder;
     hasUnknownRows = encodedRows == null;
+    hasKeyChange = encodedRows == null || !encodedRows.isEmpty();
     for (int index = 0; encodedRows != null && index < encodedRows.size(); index += 2) {
       addRow(encodedRows.get(index), encodedRows.get(index + 1));
     }
@@ -67,6 +74,11 @@ final class DuplicateKeys {
     rowHashesByKeyHash = new HashMap<>();
     rowCount = 0;
     hasUnknownRows = false;
+    hasKeyChange = false;
+  }
+
+  void recordKeyChange() {
+    hasKeyChange = true;
   }
 
   boolean hasDisplacedRow(DebeziumChange change) {
@@ -85,7 +97,7 @@ final class DuplicateKeys {
   /** Records that an insert replaces {@code storedRow}, unless it can be that row's own insert. */
   void displaceRow(DebeziumChange insert, @Nullable String[] storedRow, boolean canBeRepeated) {
     long rowHash = table.hashRow(insert, storedRow);
-    if (!canBeRepeated || rowHash != table.hashRow(insert, insert.values())) {
+    if ((hasKeyChange && !canBeRepeated) || rowHash != table.hashRow(insert, insert.values())) {
       addRow(TargetTable.hashValues(insert.key()), rowHash);
     }
   }
@@ -109,7 +121,9 @@ final class DuplicateKeys {
     }
     Long beforeHash = hashBeforeImage(change);
     if (beforeHash != null
-        && !(canBeRepeated && storedRow != null && beforeHash == table.hashRow(change, storedRow))
+        && !((canBeRepeated || !hasKeyChange)
+            && storedRow != null
+            && beforeHash == table.hashRow(change, storedRow))
         && rowHashes.remove(beforeHash)) {
       rowCount--;
       if (!change.isDelete()) {

@@ -262,6 +262,9 @@ public final class EventApplier {
       if (change.kind() == Kind.INSERT || change.kind() == Kind.READ) {
         checkNewRow(change, isAtRecordedDelete);
       }
+      if (isAtRecordedDelete || followsDelete(change)) {
+        getDuplicateKeys(delivery).recordKeyChange();
+      }
       DebeziumChange resolved = resolveChange(change, delivery, canBeRepeated);
       if (resolved != null) {
         applied.add(resolved);
@@ -272,12 +275,15 @@ public final class EventApplier {
   }
 
   /** PostgreSQL's connector sends a key change as a delete and an insert at one LSN. */
+  private boolean followsDelete(DebeziumChange change) {
+    return change.kind() == Kind.INSERT
+        && lastDelete != null
+        && lastDelete.lsn().equals(change.event().source().path("lsn"));
+  }
+
   private void checkNewRow(DebeziumChange change, boolean isAtRecordedDelete) {
     DebeziumEvent event = change.event();
-    boolean followsDelete =
-        change.kind() == Kind.INSERT
-            && lastDelete != null
-            && lastDelete.lsn().equals(event.source().path("lsn"));
+    boolean followsDelete = followsDelete(change);
     try {
       unavailableValues.checkNewRow(
           change,
@@ -330,7 +336,9 @@ public final class EventApplier {
     @Nullable String[] storedRow = rowsByKey.get(change.key());
     DuplicateKeys duplicates = getDuplicateKeys(delivery);
     trackDelete(change, storedRow, delivery);
-    if (change.kind() == Kind.INSERT && storedRow != null) {
+    if (change.kind() == Kind.INSERT
+        && storedRow != null
+        && !change.event().isFromOtherDatabase()) {
       duplicates.displaceRow(change, storedRow, canBeRepeated);
     } else if (change.kind() == Kind.UPDATE || change.isDelete()) {
       Target row = duplicates.resolveTarget(change, storedRow, canBeRepeated);

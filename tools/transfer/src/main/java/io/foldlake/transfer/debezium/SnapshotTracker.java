@@ -188,9 +188,7 @@ final class SnapshotTracker {
    */
   private static boolean canBeBlocking(DebeziumEvent read) {
     EventPosition position = EventPosition.parsePosition(read);
-    return position != null
-        ? position.previousCommitLsn() != null
-        : read.source().has("connector") && !read.isFromPostgres();
+    return position != null ? position.previousCommitLsn() != null : read.isFromOtherDatabase();
   }
 
   /**

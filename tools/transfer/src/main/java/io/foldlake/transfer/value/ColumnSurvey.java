@@ -34,6 +34,11 @@ public final class ColumnSurvey {
   private static final Pattern CODE =
       Pattern.compile("\\d{1,3}([.\\h]\\d{3}){2,}|\\d+[eE]\\d+|Nan|NAN|INF");
 
+  /** An IPv4 address or a code such as 12E3, which a plain integer beside it makes no number. */
+  private static final Pattern LIKELY_CODE =
+      Pattern.compile(
+          "(1?\\d?\\d|2[0-4]\\d|25[0-5])(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}|\\d+[eE]\\d+");
+
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final long MAX_EXACT_DOUBLE_INTEGER = 1L << 53;
 
@@ -63,7 +68,10 @@ public final class ColumnSurvey {
   private final boolean hasGivenMark;
   private boolean hasNullWord;
 
-  /** Whether a number does not have the form of a {@link #CODE}. */
+  private boolean hasPlainInteger;
+  private boolean hasLikelyCode;
+
+  /** Whether a number is neither a plain integer, which codes can be too, nor a {@link #CODE}. */
   private boolean hasQuantityForm;
 
   private boolean hasDottedGroups;
@@ -109,7 +117,7 @@ public final class ColumnSurvey {
     boolean isPlainInteger = isShort && NumberText.isPlainNumber(text, false);
     String number = isPlainInteger ? text : applyMarks(text, isShort);
     if (isPlainInteger) {
-      hasQuantityForm = true;
+      hasPlainInteger = true;
       if (keySpellings != null) {
         keySpellings.addNumber(0, text, text);
         keySpellings.addNumber(1, text, text);
@@ -139,7 +147,10 @@ public final class ColumnSurvey {
   private void classifyNumber(String text) {
     hasDottedGroups |= text.indexOf('.') != text.lastIndexOf('.');
     hasComma |= text.indexOf(',') >= 0;
-    hasQuantityForm = hasQuantityForm || !CODE.matcher(text).matches();
+    if (!hasQuantityForm) {
+      hasQuantityForm = !CODE.matcher(text).matches();
+      hasLikelyCode = hasLikelyCode || LIKELY_CODE.matcher(text).matches();
+    }
   }
 
   /**
@@ -147,7 +158,8 @@ public final class ColumnSurvey {
    */
   private boolean hasNumbers() {
     return hasGivenMark
-        || (hasQuantityForm && (!hasDottedGroups || canGroupDigitsByDot || hasComma));
+        || ((hasQuantityForm || (hasPlainInteger && !hasLikelyCode))
+            && (!hasDottedGroups || canGroupDigitsByDot || hasComma));
   }
 
   private boolean canMergeKeys(Set<? extends Enum<?>> conventions) {
