@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -195,6 +196,16 @@ public final class LocalDisk implements Disk {
   @Override
   public long getFileSizeBytes(String path) throws IOException {
     return Files.size(root.resolve(path));
+  }
+
+  /** Creates no exception for a missing file, which would cost more than the system call. */
+  @Override
+  public long findFileSizeBytes(String path) throws IOException {
+    BasicFileAttributes attributes =
+        root.getFileSystem()
+            .provider()
+            .readAttributesIfExists(root.resolve(path), BasicFileAttributes.class);
+    return attributes == null ? -1 : attributes.size();
   }
 
   @Override

@@ -171,7 +171,10 @@ public interface ObjectStore {
 
   /** Returns the size of {@code content}. Throws LIMIT_EXCEEDED above {@link #MAX_OBJECT_BYTES}. */
   static int computeSizeBytes(String name, List<ByteBuffer> content) {
-    long sizeBytes = content.stream().mapToLong(ByteBuffer::remaining).sum();
+    long sizeBytes = 0;
+    for (ByteBuffer buffer : content) {
+      sizeBytes += buffer.remaining();
+    }
     if (sizeBytes > MAX_OBJECT_BYTES) {
       throw new FoldlakeException(
           ErrorCode.LIMIT_EXCEEDED,

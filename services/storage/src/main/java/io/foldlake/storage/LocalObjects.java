@@ -64,6 +64,9 @@ final class LocalObjects {
   private final PackedStore packedStore;
   private final ObjectListings listings;
 
+  /** False if the latest count found no small file. Only an earlier format creates them. */
+  private volatile boolean canHaveSmallFiles = true;
+
   /** Recovers the copies on {@code disk}. */
   LocalObjects(Scheduler scheduler, Disk disk, Listeners listeners) {
     this.disk = disk;
@@ -143,6 +146,9 @@ final class LocalObjects {
   /** Stores whole object files, by name, in segments. */
   void packBodies(Map<String, List<ByteBuffer>> bodies) throws IOException {
     packedStore.putBodies(bodies);
+    if (!canHaveSmallFiles) {
+      return;
+    }
     try {
       files.removeFiles(bodies.keySet(), NO_RECYCLING);
     } catch (IOException e) {
@@ -316,7 +322,9 @@ final class LocalObjects {
   void packSmallFiles(RateLimiter rateLimiter) throws IOException {
     Map<String, List<ByteBuffer>> bodies = new LinkedHashMap<>();
     int batchBytes = 0;
-    for (String name : files.recountFiles(MAX_PACKED_BYTES)) {
+    List<String> smallNames = files.recountFiles(MAX_PACKED_BYTES);
+    canHaveSmallFiles = !smallNames.isEmpty();
+    for (String name : smallNames) {
       ByteBuffer body = readSmallFile(name);
       if (body != null) {
         bodies.put(name, List.of(body));

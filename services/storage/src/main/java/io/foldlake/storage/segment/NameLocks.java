@@ -4,7 +4,6 @@ import io.foldlake.runtime.Futures;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Exclusive locks of names. A task takes all of its names at once, so there is no deadlock. */
@@ -15,10 +14,11 @@ final class NameLocks {
   Runnable lockNames(Collection<String> names) {
     var release = new CompletableFuture<Boolean>();
     while (true) {
-      CompletableFuture<Boolean> conflict;
+      CompletableFuture<Boolean> conflict = null;
       synchronized (this) {
-        conflict =
-            names.stream().map(releasesByName::get).filter(Objects::nonNull).findAny().orElse(null);
+        for (String name : names) {
+          conflict = conflict == null ? releasesByName.get(name) : conflict;
+        }
         if (conflict == null) {
           names.forEach(name -> releasesByName.put(name, release));
           break;

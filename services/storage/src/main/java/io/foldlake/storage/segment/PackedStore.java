@@ -275,11 +275,10 @@ public final class PackedStore {
   }
 
   private void limitIndexChanges() throws IOException {
-    updateNames(
-        List.of(),
-        currentLog ->
-            currentLog.catalog.writeCheckpoint(
-                isElastic() ? FLUSH_CHANGE_COUNT : MAX_CHANGE_COUNT));
+    int maxChangeCount = isElastic() ? FLUSH_CHANGE_COUNT : MAX_CHANGE_COUNT;
+    if (log.catalog.getIndex().getChangeCount() >= maxChangeCount) {
+      updateNames(List.of(), currentLog -> currentLog.catalog.writeCheckpoint(maxChangeCount));
+    }
   }
 
   /** Copies the live, intact records of a closed segment to open ones. */

@@ -101,8 +101,10 @@ final class SegmentCatalog {
   /** Applies the durable records of a segment that end at {@code lengthBytes}. */
   synchronized void applyRecords(long segmentId, int lengthBytes, List<Change> changes) {
     segments.computeIfPresent(segmentId, (_, segment) -> segment.withLength(lengthBytes));
-    if (changes.stream().anyMatch(change -> change.location.equals(Location.TOMBSTONE))) {
-      requiredSegmentIds.add(segmentId);
+    for (Change change : changes) {
+      if (change.location.equals(Location.TOMBSTONE)) {
+        requiredSegmentIds.add(segmentId);
+      }
     }
     applyChanges(changes);
   }

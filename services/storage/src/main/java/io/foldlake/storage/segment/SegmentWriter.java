@@ -44,7 +44,11 @@ final class SegmentWriter {
   /** {@code body} is null for a deletion. */
   record Append(String name, @Nullable Location previousLocation, @Nullable List<ByteBuffer> body) {
     int computeBodyBytes() {
-      return body == null ? 0 : body.stream().mapToInt(ByteBuffer::remaining).sum();
+      int bodyBytes = 0;
+      for (int index = 0; body != null && index < body.size(); index++) {
+        bodyBytes += body.get(index).remaining();
+      }
+      return bodyBytes;
     }
 
     int computeRecordBytes() {
@@ -123,10 +127,14 @@ final class SegmentWriter {
       batch = List.copyOf(waitingRequests);
       waitingRequests.clear();
     }
-    batch.forEach(request -> request.isTaken = true);
+    List<Append> appends = new ArrayList<>();
+    for (Request request : batch) {
+      request.isTaken = true;
+      appends.addAll(request.appends);
+    }
     boolean keepsSegment = false;
     try {
-      writeBatch(batch.stream().flatMap(request -> request.appends.stream()).toList());
+      writeBatch(appends);
       batch.forEach(request -> request.isApplied = true);
       keepsSegment = lengthBytes < segmentBytes && recordCount < MAX_RECORD_COUNT;
     } catch (IOException e) {
@@ -149,9 +157,11 @@ final class SegmentWriter {
       buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     }
     buffer.clear();
-    int paddingBytes =
-        SegmentRecord.computePaddingBytes(
-            appends.stream().mapToInt(Append::computeRecordBytes).sum());
+    int batchBytes = 0;
+    for (Append append : appends) {
+      batchBytes += append.computeRecordBytes();
+    }
+    int paddingBytes = SegmentRecord.computePaddingBytes(batchBytes);
     if (paddingBytes > 0) {
       writePadding(paddingBytes, buffer);
     }
