@@ -64,6 +64,6 @@ Kryo and Fory were not measured.
 | Timers that wake no thread | The timer takes 1.7%, of which an estimated half serves cancelled timers | The likely source is `ParallelLoop`'s 2 ms. Arming and cancelling without a wake-up needs `timerfd`, so a second implementation |
 | Fewer peer probes | 6% of the calls | Counting other answers as probes would delay detection by up to a round |
 | Larger allocator chunks | 0.2% with four loops, none with one | Probably a 256 KiB buffer makes Netty free and zero a 1 MiB chunk. Larger ones cost idle storage nodes memory |
-| `NoSuchFileException` in `Disk.findFileSizeBytes` | 0.9% of `rehearsal`, and the only frequent stack trace | Open. `readAttributesIfExists` would avoid it |
+| `NoSuchFileException` in `Disk.findFileSizeBytes` | 0.9% of `rehearsal`, and the only frequent stack trace | `LocalDisk` has since got its own implementation |
 
 Local calls already skip the codec, and BoringSSL is already the provider.
