@@ -10,7 +10,9 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of staged blocks that are in a bucket set and a position range. */
@@ -21,11 +23,14 @@ final class RowSelection {
   private final BitSet buckets;
   private final byte[] bucketFlags;
   private final List<RowBatch> sources = new ArrayList<>();
+  private final Map<PartitionedRows, PartitionedSource> partitionedSources = new HashMap<>();
   private final BitSet deletes = new BitSet();
   private int[] sourceIndexes = new int[1024];
   private int[] rowIndexes = new int[1024];
   private int rowCount;
   private int sourceRowCount;
+
+  private record PartitionedSource(int index, BitSet selectedRows) {}
 
   RowSelection(
       BitSet requestedBuckets,
@@ -61,19 +66,56 @@ final class RowSelection {
     return bucket >= 0 && bucket <= lastBucket;
   }
 
-  void addBlock(StagedBlock block) {
-    int[] rowBuckets = block.buckets();
-    if (rowIndexes.length <= rowCount + rowBuckets.length) {
-      rowIndexes = Arrays.copyOf(rowIndexes, 2 * (rowCount + rowBuckets.length));
+  int getBucketCount() {
+    return buckets.cardinality();
+  }
+
+  /** Returns whether {@link #addRange} can be used: for whole buckets in their staged schema. */
+  boolean acceptsRanges() {
+    return targetSchema == null && !hasKeyBounds();
+  }
+
+  private boolean hasKeyBounds() {
+    return from.key().length > 0 || to.key().length > 0;
+  }
+
+  private void ensureCapacity(int addedRowCount) {
+    if (rowIndexes.length <= rowCount + addedRowCount) {
+      rowIndexes = Arrays.copyOf(rowIndexes, 2 * (rowCount + addedRowCount));
       sourceIndexes = Arrays.copyOf(sourceIndexes, rowIndexes.length);
     }
+  }
+
+  void addRange(PartitionedRows.Range range) {
+    PartitionedSource source = partitionedSources.get(range.source());
+    if (source == null) {
+      source = new PartitionedSource(sources.size(), range.source().findRows(buckets));
+      partitionedSources.put(range.source(), source);
+      sources.add(range.source().getChanges().rows());
+    }
+    ensureCapacity(range.to() - range.from());
+    BitSet sourceDeletes = range.source().getChanges().deletes();
+    for (int row = source.selectedRows().nextSetBit(range.from());
+        row >= 0 && row < range.to();
+        row = source.selectedRows().nextSetBit(row + 1)) {
+      if (sourceDeletes.get(row)) {
+        deletes.set(rowCount);
+      }
+      sourceIndexes[rowCount] = source.index();
+      rowIndexes[rowCount++] = row;
+    }
+  }
+
+  void addBlock(StagedBlock block) {
+    int[] rowBuckets = block.buckets();
+    ensureCapacity(rowBuckets.length);
     int end = rowCount;
     for (int row = 0; row < rowBuckets.length; row++) {
       // Branch-free, because the outcome is unpredictable.
       rowIndexes[end] = row;
       end += bucketFlags[rowBuckets[row]];
     }
-    if (from.key().length > 0 || to.key().length > 0) {
+    if (hasKeyBounds()) {
       end = removeKeysOutsideRange(block, end);
     }
     if (end == rowCount) {
@@ -117,7 +159,7 @@ final class RowSelection {
   /** Returns the selected rows, of which there must be at least one. */
   ChangeBatch buildChanges() {
     RowBatch rows =
-        rowCount == sourceRowCount
+        rowCount == sourceRowCount && partitionedSources.isEmpty()
             ? RowBatch.concatenateBatches(sources)
             : RowBatch.gatherRows(sources, sourceIndexes, rowIndexes, rowCount);
     return new ChangeBatch(rows, deletes);

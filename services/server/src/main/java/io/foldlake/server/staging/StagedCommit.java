@@ -352,6 +352,13 @@ public final class StagedCommit {
     return samples;
   }
 
+  /** Returns this sealed commit if all its rows are in one block in memory. */
+  PartitionCache.@Nullable SmallCommit findSmallCommit() {
+    return spillFiles.isEmpty() && blocks.size() == 1
+        ? new PartitionCache.SmallCommit(stageId, definition, blocks.getFirst(), sizeBytes)
+        : null;
+  }
+
   List<SpillFile> getSpillFiles() {
     return spillFiles;
   }
@@ -372,8 +379,7 @@ public final class StagedCommit {
    */
   public void releaseCommit() {
     endArrival();
-    area.unregisterCommit(stageId);
-    area.releaseMemory(reservedBytes);
+    area.unregisterCommit(stageId, reservedBytes);
     if (hasSpillSpace) {
       var _ =
           CompletableFuture.allOf(startedSpills.toArray(CompletableFuture[]::new))

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class StagingArea {
   private final ServerSettings settings;
   private final SpillQuota spillQuota;
   private final Map<Long, StagedCommit> commits = new ConcurrentHashMap<>();
+  private final PartitionCache partitions = new PartitionCache(new PartitionSource());
   private final AtomicLong nextStageId;
   private final Set<StagedCommit> arrivingCommits = new LinkedHashSet<>();
   private final AtomicBoolean isSpilling = new AtomicBoolean();
@@ -121,11 +123,13 @@ public final class StagingArea {
     int[] rowCounts = new int[request.stageIds().length];
     List<Long> lostStageIds = new ArrayList<>();
     Map<Integer, WriteMode> writeModes = new TreeMap<>();
+    PartitionedRows.@Nullable Range[] ranges =
+        partitions.partitionCommits(request.stageIds(), selection);
     for (int index = 0; index < rowCounts.length; index++) {
       long stageId = request.stageIds()[index];
       int previousRowCount = selection.getRowCount();
       StagedCommit commit = commits.get(stageId);
-      if (commit == null || !selectCommitRows(stageId, commit, selection)) {
+      if (commit == null || !selectCommitRows(stageId, commit, ranges[index], selection)) {
         lostStageIds.add(stageId);
       } else if (!commit.getWriteMode().equals(WriteMode.DEFAULT)) {
         writeModes.put(index, commit.getWriteMode());
@@ -141,7 +145,15 @@ public final class StagingArea {
         changes.rows(), changes.deletes().toLongArray(), rowCounts, writeModes, lostStageIds);
   }
 
-  private boolean selectCommitRows(long stageId, StagedCommit commit, RowSelection selection) {
+  private boolean selectCommitRows(
+      long stageId,
+      StagedCommit commit,
+      PartitionedRows.@Nullable Range range,
+      RowSelection selection) {
+    if (range != null) {
+      selection.addRange(range);
+      return true;
+    }
     try {
       commit.selectRows(selection);
       return true;
@@ -242,8 +254,9 @@ public final class StagingArea {
     commits.put(stageId, commit);
   }
 
-  void unregisterCommit(long stageId) {
+  void unregisterCommit(long stageId, long reservedBytes) {
     commits.remove(stageId);
+    releaseMemory(reservedBytes + partitions.removeCommit(stageId));
   }
 
   ServerSettings getSettings() {
@@ -252,5 +265,20 @@ public final class StagingArea {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  private final class PartitionSource implements PartitionCache.Source {
+    @Override
+    public PartitionCache.@Nullable SmallCommit findSmallCommit(long stageId) {
+      StagedCommit commit = commits.get(stageId);
+      return commit == null ? null : commit.findSmallCommit();
+    }
+
+    @Override
+    public boolean tryReserveSpareMemory(long sizeBytes) {
+      synchronized (StagingArea.this) {
+        return usedBytes + sizeBytes <= settings.stagingBytes() / 2 && tryReserveMemory(sizeBytes);
+      }
+    }
   }
 }
