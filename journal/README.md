@@ -87,6 +87,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [The node-to-node transport](transport.md)
 - [Versions of the node protocol](node-protocol-versions.md)
 - [I/O threads of a gateway and of the transport](event-loops.md)
+- [The number of commit gateways](commit-gateways.md)
 - [Classes of work](scheduler.md)
 - [Staying within a memory limit](memory-limit.md)
 - [The collector and memory of a node](node-jvm.md)
