@@ -54,7 +54,7 @@ With the allow-list, 4,800 queries of three earlier versions of the generator ha
 ## What remains
 
 Most differences in DuckDB's later tests remain without any rule. Many are changes of behavior, but some are bugs. `DefectGuard` refuses those that a syntax tree or plan identifies.
-`count(t.*)` looked like one, but differs only for a row of nulls, which no table has. Lateral `ASOF` joins gave no wrong row in 2.0.1. These are confirmed and not refused:
+`count(t.*)` looked like one, but differs only for a row of nulls, which no table has. Lateral `ASOF` joins gave no wrong row in 2.0.1. These were confirmed, and the next section resolves them:
 
 | Query | Result |
 |---|---|
@@ -66,3 +66,50 @@ Most differences in DuckDB's later tests remain without any rule. Many are chang
 | `json_merge_patch('5', '{"a": null}')` | Keeps the null |
 
 About 100 further test files differ, mostly in edge cases of single functions, collations and signed zeros. They were not tried through Foldlake.
+
+## The seven confirmed bugs, afterwards
+
+DuckDB's source at v2.0.1 showed that four were wider than the table above says.
+
+| Bug | Its real extent | Decision |
+|---|---|---|
+| `DISTINCT` | Any `unnest` of a struct: the columns are counted before its expansion | Refused from the plan, which has the types: `UnnestDefects` |
+| Correlated `unnest` | Only scalar subqueries; `IN`, `EXISTS`, lateral joins and `count` are right | Refused from the plan. A first check matched plain DuckDB's plan, which differs from that under our disabled rules even before optimization |
+| Reservoir sample | Also without a seed: `USING SAMPLE 10` took all rows from the first 41,000 of 1,000,000. 10% of 105,000 rows were 15,000 | Rewritten to a sort by a random key, since the query is ordinary: `ReservoirSamples`. `LIMIT 10%` rounds down where a sample rounds to nearest, so percentages use `QUALIFY` |
+| `WITH` | The parser drops the inner clause whatever its names | Refused from the tokens: `ParserDefects` |
+| `IN` | Also `EXISTS` and `ANY` as the only item | The same |
+| Empty group | `regexp_matches` and `~` | A macro, which unlike a refusal covers computed patterns: `CorrectionMacros` |
+| `json_merge_patch` | Also an intermediate result of three arguments | A macro. A SQL null target now counts as absent too |
+
+## Long IN lists
+
+`duckdb_v2_expression_get_child` enumerates all children at each call, and the C API has no other way to read them. 0.1.0 has the same cost.
+Splitting the list into an `OR` of short ones was not built: `InClauseRewriter` makes a hash join only of the first operand.
+`FilterTranslator` now leaves a list of over 10,000 values to DuckDB, unless the table has more than a sixteenth of their square in rows. That factor is an estimate, and such tables still pay the quadratic time.
+
+Medians and ranges in ms of three alternating runs (five of the last row), on the tables above and three cores of a saturated machine:
+
+| Query | 0.1.0 | Now |
+|---|---|---|
+| `IN`, 3,000 values | 694 (450 to 725) | 595 (436 to 689) |
+| `IN`, 30,000 values | 6,007 (5,438 to 7,018) | 1,097 (1,047 to 1,234) |
+| `IN`, 60,000 values | 19,790 (18,716 to 20,129) | 1,628 (1,604 to 1,768) |
+| Lateral `unnest` | 181 (131 to 214) | 224 (158 to 246) |
+| `USING SAMPLE 100` | 117 (100 to 165) | 141 (101 to 270) |
+| A seeded reservoir sample of 10% | 85 (67 to 101) | 276 (253 to 300) |
+| `regexp_matches` | 74 (67 to 110) | 71 (57 to 81) |
+
+## More of the later tests, tried through Foldlake
+
+These are wrong and not refused. `m` has a struct `s` of two fields and a string `x`.
+
+| Query | Result | Expected |
+|---|---|---|
+| `SELECT unnest(s), x FROM m UNION ALL ... ORDER BY m.x` | Sorted by the second field | By `x` |
+| `quantile(x, 0.25 ORDER BY x DESC)` of 0 to 9 | 2 | 7 |
+| `quantile_cont(x, 0.25 ORDER BY -x DESC)` of 0 to 9 | 6.75 | 2.25 |
+| `ends_with('ABC' COLLATE NOCASE, 'c')` | False | True |
+| `5 * ~ 2 & 12` | 60 | 0 |
+| `TIMESTAMPTZ '2024-03-01' + (INTERVAL 1 MONTH - INTERVAL 1 SECOND)` | March 29 | March 31 |
+| `list_select(l, [2])[1].a` for lists of one struct | The first row's field | Null |
+| `length(strip_accents('é' \|\| chr(0) \|\| 'z'))` | 1 | 3 |

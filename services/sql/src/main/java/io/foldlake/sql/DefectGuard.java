@@ -21,7 +21,7 @@ final class DefectGuard {
   private static final List<Defect> DEFECTS =
       List.of(
           new Defect(
-              "a call of date_trunc or a time function in catalog=system",
+              "a call of date_trunc, regexp_matches, json_merge_patch or a time function in catalog=system",
               "omit the catalog",
               List.of(DefectGuard::bypassesMacro)),
           new Defect(
@@ -83,6 +83,20 @@ final class DefectGuard {
     }
   }
 
+  /** Throws INVALID_ARGUMENT if a statement's tokens have one of the {@link ParserDefects}. */
+  static void checkTokens(List<String> tokens) {
+    var defects = new ParserDefects(tokens);
+    if (defects.hasReplacedWithClause()) {
+      throw createError(
+          "WITH ... (WITH ...)", "merge the two clauses, or write WITH ... FROM (WITH ...)");
+    }
+    if (defects.hasPredicateAsOnlyInItem()) {
+      throw createError(
+          "an IN list whose only item is EXISTS, ANY or IN on a subquery",
+          "use = for the outer IN");
+    }
+  }
+
   /** Throws INVALID_ARGUMENT for a cast in a {@link BoundPlan} that ignores the time zone. */
   static void checkZonedCast(JsonNode node) {
     if (node.path("function_data").path("is_default_cast").asBoolean()
@@ -99,7 +113,7 @@ final class DefectGuard {
     return BoundPlan.getType(expression).toString().matches(".*(WITH TIME ZONE|TZ_NS)\".*");
   }
 
-  private static FoldlakeException createError(String construct, String remedy) {
+  static FoldlakeException createError(String construct, String remedy) {
     return FoldlakeException.invalidArgument(
         "%s is not supported, because DuckDB can return wrong rows for it; %s", construct, remedy);
   }
@@ -130,7 +144,9 @@ final class DefectGuard {
 
   private static boolean bypassesMacro(JsonNode node) {
     String name = getFunctionName(node);
-    return (DateTruncMacros.NAMES.contains(name) || QueryTime.hasMacro(name))
+    return (DateTruncMacros.NAMES.contains(name)
+            || QueryTime.hasMacro(name)
+            || CorrectionMacros.hasMacro(name))
         && SchemaNames.foldPath(node.at("/qualified_name/path")).contains("system");
   }
 

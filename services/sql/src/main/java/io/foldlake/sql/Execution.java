@@ -139,7 +139,9 @@ final class Execution {
     ZonedStatement zoned = ZonedStatement.parseText(request.sql());
     zoned.applyTimeZone(opened);
     isUtc = zoned.isUtc();
-    String statement = StatementGuard.admitStatement(opened, zoned.statement());
+    String statement =
+        ReservoirSamples.rewriteSamples(
+            opened, StatementGuard.admitStatement(opened, zoned.statement()));
     List<QueryParameter> parameters = request.parameters();
     List<ParameterDeclaration> uses =
         parameters == null ? ParameterInference.inferUses(opened, statement) : List.of();

@@ -33,17 +33,24 @@ final class FilterTranslator {
   private static final int CONSTANT = 75;
   private static final int COLUMN_REFERENCE = 228;
 
+  /** Covers each IN list that can become key lookups or a filter of a reduction. */
+  private static final int ALWAYS_READ_CHILD_COUNT = SyntaxTrees.MAX_TOKEN_COUNT / 2;
+
+  /** DuckDB enumerates about this many children in the time that it takes to receive one row. */
+  private static final int CHILDREN_PER_ROW = 16;
+
   private final long pushdownInfo;
+  private final long estimatedRowCount;
   private final List<ColumnDefinition> columns;
   private final @Nullable Reduction reduction;
 
   /** Whether the filters of the current predicate can replace it. */
   private boolean isReplaceable;
 
-  FilterTranslator(
-      long pushdownInfo, List<ColumnDefinition> columns, @Nullable Reduction reduction) {
+  FilterTranslator(long pushdownInfo, ProcessMessage.Source source, @Nullable Reduction reduction) {
     this.pushdownInfo = pushdownInfo;
-    this.columns = columns;
+    columns = source.columns();
+    estimatedRowCount = source.estimatedRowCount();
     this.reduction = reduction;
   }
 
@@ -53,9 +60,10 @@ final class FilterTranslator {
     long count = DuckDb.getLong("table_function_filter_pushdown_get_filter_count", pushdownInfo);
     for (long index = 0; index < count; index++) {
       isReplaceable = true;
+      long predicate =
+          DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index);
       List<ColumnFilter> filters =
-          translatePredicate(
-              DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index));
+          isCheaperAsJoin(predicate) ? List.of() : translatePredicate(predicate);
       if (reduction != null && isReplaceable && !filters.isEmpty()) {
         DuckDb.callFunction("table_function_filter_pushdown_accept", pushdownInfo, index);
         reduction.acceptFilters(filters);
@@ -64,6 +72,17 @@ final class FilterTranslator {
       }
     }
     return narrowingFilters;
+  }
+
+  /**
+   * Each call of expression_get_child enumerates all children, so reading an IN list takes
+   * quadratic time. Without a filter, DuckDB receives every row and hash-joins it with the list.
+   */
+  private boolean isCheaperAsJoin(long predicate) {
+    long childCount = DuckDb.getLong("expression_get_child_count", predicate);
+    return getExpressionType(predicate) == IN
+        && childCount > ALWAYS_READ_CHILD_COUNT
+        && childCount * childCount / CHILDREN_PER_ROW > estimatedRowCount;
   }
 
   private List<ColumnFilter> translatePredicate(long predicate) {

@@ -84,13 +84,7 @@ final class OwnerPushdown {
             rewriteSelect(node);
           }
         });
-    if (!hasReduction) {
-      return null;
-    }
-    String rewritten = trees.formatQuery(tree);
-    // DuckDB does not print every tree so that it parses to the same.
-    String nodePath = "/statements/0/node";
-    return trees.parseQuery(rewritten).at(nodePath).equals(tree.at(nodePath)) ? rewritten : null;
+    return hasReduction ? trees.formatQueryExactly(tree) : null;
   }
 
   private void rewriteSelect(ObjectNode original) {

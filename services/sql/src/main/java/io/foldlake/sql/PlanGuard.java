@@ -4,22 +4,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
- * Checks a statement's {@link BoundPlan} before it runs, and selects its join algorithms. A
- * statement whose plan cannot be read is refused.
+ * Checks a statement's {@link BoundPlan} before it runs, and selects its join algorithms and
+ * macros. A statement whose plan cannot be read is refused.
  */
 final class PlanGuard {
+  private static final Pattern UNNEST_TOKEN = Pattern.compile("(?i)\"?un(?:nest|list)\"?\\s*");
+
+  private final CorrectionMacros macros = new CorrectionMacros();
+  private final boolean hasUnnest;
   private boolean hasStringCast;
   private boolean allowsRangeJoins = true;
 
-  private PlanGuard() {}
+  private PlanGuard(List<String> tokens) {
+    hasUnnest = tokens.stream().anyMatch(UNNEST_TOKEN.asMatchPredicate());
+  }
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
   static void admitPlan(Session session, String statement, List<QueryParameter> parameters) {
     List<String> probe =
         PlanProbes.createProbe(session, StatementGuard.removeExplain(statement), parameters);
-    var guard = new PlanGuard();
+    var guard = new PlanGuard(probe);
     try {
       BoundPlan.visitObjects(session, String.join("", probe), guard::inspectNode);
     } catch (FoldlakeException e) {
@@ -42,11 +49,16 @@ final class PlanGuard {
     if (!guard.allowsRangeJoins) {
       OptimizerSettings.disableRangeJoins(session);
     }
+    guard.macros.createMacros(session);
   }
 
   private void inspectNode(JsonNode node) {
     ImplicitCasts.refuseRoundedConstants(node);
     DefectGuard.checkZonedCast(node);
+    macros.recordCall(node);
+    if (hasUnnest) {
+      UnnestDefects.checkOperator(node);
+    }
     hasStringCast |= ImplicitCasts.isStringCast(node) || ImplicitCasts.isMixedSetOperation(node);
     allowsRangeJoins &= OptimizerSettings.allowsRangeJoin(node);
   }

@@ -127,6 +127,7 @@ final class StatementGuard {
           "statement_count=%d; expected 1", tree.path("statements").size());
     }
     checkSources(tree, getCatalogViewNames(session));
+    DefectGuard.checkTokens(tokens);
     DefectGuard.checkSyntax(tree);
   }
 

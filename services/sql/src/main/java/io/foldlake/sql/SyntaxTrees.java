@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads, builds and prints the syntax trees of DuckDB's {@code json_serialize_sql}. */
 final class SyntaxTrees {
@@ -38,6 +39,13 @@ final class SyntaxTrees {
             List.of(new QueryParameter("VARCHAR", tree.toString())))
         .getFirst()
         .getFirst();
+  }
+
+  /** Returns null if DuckDB prints {@code tree} as a text that parses to another tree. */
+  @Nullable String formatQueryExactly(JsonNode tree) {
+    String query = formatQuery(tree);
+    String nodePath = "/statements/0/node";
+    return parseQuery(query).at(nodePath).equals(tree.at(nodePath)) ? query : null;
   }
 
   /** Returns the name that DuckDB gives to a result column without an alias. */

@@ -274,7 +274,7 @@ final class TableCallbacks {
         getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
     call.filters()
         .addAll(
-            new FilterTranslator(arguments[0], call.source().columns(), call.reduction())
+            new FilterTranslator(arguments[0], call.source(), call.reduction())
                 .translatePredicates());
   }
 

@@ -41,12 +41,98 @@ class DefectGuardTest {
           SELECT count(*) BETWEEN 1 AND 999 FROM %s WHERE random() < 0.5 | (SELECT unnest(range(1000 + range)) FROM range(1)) | range(1) t(n), unnest(range(1000 + n)) | true
           SET TimeZone = 'UTC'; SELECT max(hour(%s)) FROM unnest(['09+0300', '09']) t(s) | strptime(s, ['%H%z', '%H']) | coalesce(try_strptime(s, '%H%z'), try_strptime(s, '%H')) | 9
           SET TimeZone = 'Asia/Tokyo'; SELECT TIMESTAMPTZ '2027-01-01' IN (SELECT DATE '2027-01-01'%s) | "" | ::TIMESTAMPTZ | true
+          SELECT count(*) FROM (SELECT DISTINCT %s) | unnest({'a': 1, 'b': 2}), unnest([1, 2, 3]) | * FROM (SELECT unnest({'a': 1, 'b': 2}), unnest([1, 2, 3])) | 3
+          SELECT count(*) FROM (SELECT DISTINCT %s FROM (SELECT {'a': 1, 'b': range} AS s FROM range(3)) ORDER BY 1) | UNNEST (s) | s.* | 3
+          SELECT count(*) FROM (SELECT DISTINCT %s) | unnest([(1, 2), (1, 3)], recursive := true) | * FROM (SELECT unnest([(1, 2), (1, 3)], recursive := true)) | 2
+          SELECT count(v) FROM (SELECT %s FROM range(1) t(x) WHERE x = y)) AS v FROM range(3) u(y)) | ((SELECT unnest([coalesce(sum(x), 0)]) | unnest((SELECT [coalesce(sum(x), 0)] | 3
+          SELECT count(v) FROM (SELECT %s FROM (SELECT max(x) AS m FROM range(2) t(x) WHERE x > y))) AS v FROM range(3) u(y)) | ((SELECT unnest([m IS NULL]) | unnest((SELECT [m IS NULL] | 3
+          SELECT count((SELECT %s ORDER BY 1 LIMIT 1)) FROM range(3) u(y) | unnest([sum(x), 5]) FROM range(2) t(x) WHERE x > y | unnest((SELECT [sum(x), 5] FROM range(2) t(x) WHERE x > y)) | 3
+          WITH c AS (SELECT 1) %s (WITH c AS (SELECT 2) FROM c) | "" | FROM | 2
+          WITH d AS (SELECT 1) FROM (WITH c AS MATERIALIZED (SELECT 3) %s ((WITH d AS (SELECT 2) FROM d)) LIMIT 1) | /* comment */ | FROM | 2
+          SELECT max(n) > 100000 FROM %s USING SAMPLE 10 (reservoir, 1) | range(1000000) t(n), range(1) | (FROM range(1000000) t(n), range(1)) | true
+          SELECT false %s (1 IN (SELECT 2)) | IN | = | true
+          SELECT false %s ((EXISTS (SELECT true WHERE false))) | NOT IN | <> | false
+          SELECT false %s (1 = ANY ([2, 3])) | IN | = | true
           """)
   void refusesWhatDuckDbGetsWrongAndRunsTheRemedy(
       String template, String construct, String remedy, String expectedValue) throws SQLException {
     String query = template.formatted(construct);
     engine.assertRefused(query, "DuckDB can return wrong rows");
     assertThat(engine.readValues(template.formatted(remedy))).containsExactly(expectedValue);
+    assertPlainDuckDbDiffers(query, expectedValue);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT regexp_matches(s, '(?:)abc') FROM unnest(['xabc']) t(s) => true
+          SELECT s ~ '(?:)abc' FROM unnest(['xabc']) t(s) => true
+          SELECT s !~ '(?:)abc' FROM unnest(['xabc']) t(s) => false
+          SELECT regex.regexp_matches('a.c(?i:' || ')', 's') FROM unnest(['abcx']) t(regex) => true
+          SELECT json_merge_patch('5', '{"a": null}') => {}
+          SELECT json_merge_patch('[1, 2]', '{"a": "b", "c": null}') => {"a":"b"}
+          SELECT json_merge_patch(json_merge_patch('{}', '1', '{"a": {"b": null}}'), '{"c": 1}') => {"a":{},"c":1}
+          SELECT max(range) > 100000 FROM range(1000000) USING SAMPLE 10 => true
+          SELECT max(t.n) > 100000 FROM range(1000000) t(n) TABLESAMPLE 10 ROWS (reservoir, 1) => true
+          SELECT count(*) FROM range(105000) USING SAMPLE 10 PERCENT (reservoir, 42) => 10500
+          """)
+  void correctsWhatDuckDbGetsWrong(String query, String expectedValue) throws SQLException {
+    assertThat(engine.readValues(query)).containsExactly(expectedValue);
+    assertPlainDuckDbDiffers(query, expectedValue);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT count(*) FROM (SELECT DISTINCT unnest([1, 1, 2]) FROM range(2) ORDER BY range) => 2
+          SELECT count(*) FROM (SELECT DISTINCT s.a, s.b FROM unnest([{'a': 1, 'b': 2}, {'a': 1, 'b': 3}]) t(s)) => 2
+          SELECT (SELECT unnest([coalesce(sum(range), 0)]) FROM range(0)) => 0
+          SELECT count((SELECT unnest(list(x)) FROM range(1) t(x) WHERE x = y)) FROM range(3) u(y) => 1
+          SELECT count((SELECT unnest([count(*)]) FROM range(1) t(x) WHERE x = y)) FROM range(3) u(y) => 3
+          SELECT count((SELECT unnest([sum(x)]) FROM range(1) t(x) WHERE x = y GROUP BY x + 1)) FROM range(3) u(y) => 1
+          SELECT count(*) FROM range(3) u(y) WHERE 0 IN (SELECT unnest([coalesce(sum(x), 0)]) FROM range(1) t(x) WHERE x = y) => 3
+          SELECT count(*) FROM range(3) u(y) WHERE EXISTS (SELECT unnest([sum(x)]) FROM range(1) t(x) WHERE x = y) => 3
+          SELECT count(v) FROM range(3) u(y), (SELECT unnest([coalesce(sum(x), 0)]) AS v FROM range(1) t(x) WHERE x = y) => 3
+          WITH c AS (SELECT 1) (WITH c AS (SELECT 2) FROM c) EXCEPT FROM c => 2
+          WITH c AS (WITH c AS (SELECT 2) FROM c) (FROM c) => 2
+          SELECT 1 IN (SELECT 1 WHERE 2 IN (SELECT 2)) => true
+          SELECT 1 IN ((SELECT 3) UNION SELECT 1 WHERE EXISTS (SELECT 2)) => true
+          SELECT false IN (1 IN (SELECT 2), true) => true
+          SELECT true IN (NOT EXISTS (SELECT 1 WHERE false)) => true
+          SELECT false IN (1 = ALL (SELECT 2)) => true
+          SELECT regexp_matches(s, '(?:a|b)C|^z', 'i') FROM unnest(['xbc']) t(s) GROUP BY regexp_matches(s, '(?:a|b)C|^z', 'i') => true
+          SELECT regexp_matches(s, 'abc|abc') FROM unnest(['abcx']) t(s) => true
+          SELECT count(*) FROM unnest(['^(?:a)', '(?:b)', NULL]) t(string) WHERE regexp_matches('ba', string) => 1
+          SELECT len(list_filter(['ab', 'c'], lambda string: regexp_matches(string, 'b'))) => 1
+          SELECT json_merge_patch('{"a": null, "b": 1}', '{"b": null}') => {"a":null}
+          SELECT json_merge_patch('{"a": 1}', NULL) IS NULL => true
+          WITH t AS (FROM range(100)) SELECT count(DISTINCT t.range) FROM t USING SAMPLE 7 ROWS => 7
+          SELECT count(*) < 100 FROM (FROM range(1000)) WHERE range < 100 USING SAMPLE 100 => true
+          SELECT count(*) FROM range(9) a TABLESAMPLE 2 ROWS, range(3) b TABLESAMPLE 5 ROWS => 6
+          SELECT count(*) FROM ((FROM range(9999) USING SAMPLE 5 (reservoir, 1)) UNION (FROM range(9999) USING SAMPLE 5 (reservoir, 1))) => 5
+          """)
+  void acceptsSimilarQueryThatDuckDbGetsRight(String query, String expectedValue) {
+    assertThat(engine.readValues(query)).containsExactly(expectedValue);
+  }
+
+  @Test
+  void correctsStatementWithParameters() {
+    assertThat(
+            engine.readValues(
+                "SELECT ? || s FROM unnest(['xabc']) t(s) WHERE regexp_matches(s, ?) USING SAMPLE 1",
+                new QueryParameter("VARCHAR", "w"),
+                new QueryParameter("VARCHAR", "(?:)abc")))
+        .containsExactly("wxabc");
+  }
+
+  private static void assertPlainDuckDbDiffers(String query, String expectedValue)
+      throws SQLException {
     try (var connection = DriverManager.getConnection("jdbc:duckdb:");
         var statement = connection.createStatement();
         var result = statement.executeQuery("SET threads = 2; " + query)) {
@@ -61,6 +147,7 @@ class DefectGuardTest {
         "system.now()",
         "\"SYSTEM\" . main.get_current_timestamp()",
         "system.today()",
+        "system.regexp_matches('a', 'b')",
         "system.main.date_trunc('hour', DATE '2027-01-01')",
         "system.datetrunc('hour', DATE '2027-01-01')"
       })

@@ -601,6 +601,13 @@ class SqlPushdownTest {
   }
 
   @Test
+  void filtersByInListThatIsTooLongToTranslate() throws SQLException {
+    String keys =
+        IntStream.range(0, 11_000).mapToObj(key -> "" + 7 * key).collect(Collectors.joining(","));
+    compareResults("FROM $T WHERE region = 'north' AND id IN (" + keys + ")");
+  }
+
+  @Test
   void looksUpWholeKeys() throws SQLException {
     long keyCountBefore = getCounter("sql_looked_up_keys");
     compareResults(
