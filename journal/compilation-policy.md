@@ -61,3 +61,27 @@ One node. *Early* is tier 3 after 30 calls and C2 after 380 more. *Small* is `Fr
 
 **Choice.** Early and small. Early alone moves compilation out of the measured period and raises the total; smaller compilations pay for that. The loop optimizations
 stay, since they cost little and long scans need them. The price is about 3 CPU-seconds more in a node's start and first load.
+
+| Further runs | Defaults | Early and small |
+|---|---|---|
+| One node, from 90 to 120 s: changes per CPU-second | 31,100 | 37,100 |
+| Two nodes, from 90 to 140 s | 24,600 | 26,900 |
+| One node, from 240 to 360 s | 38,200 | 37,500 |
+| That run's CPU-seconds: start and preload; each minute | 21.4; 22.8, 13.1, 10.3, 11.3, 9.4, 10.3 | 23.8; 18.6, 11.6, 9.4, 9.5, 9.6, 10.4 |
+
+**The gain is a shorter warm-up, and not a cheaper steady state:** after four minutes both cost the same.
+
+The `reads` profile with phases of 6 to 8 s was too noisy to rank the options. Compacted scans cost 20% more CPU in a node's first run, and from 4% less to 8% more in its second.
+The catch-up of a reader cost twice the CPU and was 15 to 23% slower in both. It lasts a few seconds, so earlier compilation is the likely cause, but no profile was taken.
+
+## Failed refinements
+
+While C2's queue is long, HotSpot compiles at tier 2, and checks such a method again after 2,048 calls. About 3,200 methods stayed there. The guess was that releasing them would
+gain more, but compiling them cost more than it saved within 120 s. In the run that gave 37,100:
+
+| Also | Changes per CPU-second |
+|---|---|
+| `Tier2InvokeNotifyFreqLog=6` | 29,300 |
+| No tier 2 (`Tier3DelayOn=100000`) | 33,200 |
+| A check after 32 calls, and C2 after 180 | 32,200 |
+| A check after 64 calls, still less inlining, and higher thresholds for the JDK's class generator | 31,500 |

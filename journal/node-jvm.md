@@ -61,3 +61,34 @@ On a later build, five times higher C2 thresholds left the network threads slowe
 
 Nodes without those roles use the serial collector with a small initial heap and no huge pages. A storage-only node had
 100 MiB resident after it joined and 106 MiB after the protocol checks; an idle node with all roles had 230 to 260 MiB.
+
+[compilation-policy.md](compilation-policy.md) has the later inlining limits and thresholds.
+
+## Pauses of at most 10 ms: missed
+
+A round waits for a pause on any owner. Single nodes ran side by side on four cores, with two collector threads each; in all but run C the cores were nearly or fully saturated.
+Each row is one verified run. G1 unloads no classes in runs B to D, except where stated.
+
+| Run | Collector | Changes per CPU-second | Pauses | Median, longest (ms) | Peak RSS (MiB) |
+|---|---|---|---|---|---|
+| A: 3g, with lookups and scans, 100 s | G1, target 100 ms | 23,200 | 18 | 34, 129 | 2,100 |
+| | G1, 8 ms, a young generation from 2%, tenuring threshold 1 | 23,300 | 281 | 14, 62 | 2,100 |
+| | ZGC | 19,500 | 26 | 0.04, 0.2 | 2,112 |
+| | Generational Shenandoah | 19,400 | 59 | 0.2, 6.4 | 2,170 |
+| B: 3g, 100 s | G1, 100 ms | 18,200 | 14 | 29, 70 | 2,087 |
+| | G1, 10 ms | 18,500 | 110 | 14, 30 | 2,087 |
+| | G1, 10 ms, threshold 0 | 18,400 | 97 | 12, 30 | 2,087 |
+| | ZGC | 17,800 | 31 | 0.04, 0.09 | 2,078 |
+| C: 2g, 360 s | G1, 100 ms, with class unloading and the former compiler options | 38,200 | 31 | 12, 73 | 1,404 |
+| | **G1, 100 ms** | 37,500 | 24 | 12, 40 | 1,425 |
+| | G1, 20 ms, threshold 1 | 37,000 | 37 | 9, 22 | 1,427 |
+| | ZGC, at 3g | 31,200 | 91 | 0.04, 0.1 | 2,102 |
+| D: 4g, `peer`, 60 s, four threads | G1, 100 ms | 205,000 | 17 | 24, 60 | 2,873 |
+| | G1, 20 ms, threshold 1 | 195,000 | 35 | 15, 51 | 2,882 |
+
+- G1's longest regular pause was the remark, which checks all compiled code for unloading: 21 to 110 ms. With `-XX:-ClassUnloadingWithConcurrentMark` it took 1 to 4 ms in these runs, and at most 9 ms in a later one. That is the default now.
+  Replaced code then stays until a full collection; HotSpot limits the recompilations of each method.
+  By itself, the option turned each metaspace threshold into a full collection, two of them during the start. `MetaspaceSize` is therefore ten times the 50 MB that a node uses.
+- No target brought G1's young pauses under 10 ms. A target of 10 ms tripled their total time, which is what 60 owners add up. A target of 20 ms cost 1% and 5% more CPU. Neither is the default.
+- ZGC meets the limit, for 3 to 17% fewer changes per CPU-second. It has no compressed references, and no huge pages unless the kernel allows them for shared memory, which this one did not.
+  It stays an option for clusters that have CPU to spare.

@@ -112,6 +112,11 @@ public final class JvmOptions {
                 // The first write to a page, inside a collection, lengthened a pause up to 540 ms.
                 "-XX:+AlwaysPreTouch",
                 "-XX:MaxGCPauseMillis=100",
+                // A node keeps its classes, and looking for unused compiled code lengthened the
+                // remark pause from 4 ms to as much as 110 ms.
+                "-XX:-ClassUnloadingWithConcurrentMark",
+                // Reaching this threshold would then start a full collection. It allocates nothing.
+                "-XX:MetaspaceSize=512m",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
     if (plan.heapBytes() >= 1L << 30 && plan.heapBytes() < 8L << 30) {
