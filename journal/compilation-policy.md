@@ -57,9 +57,9 @@ One node. *Early* is tier 3 after 30 calls and C2 after 380 more. *Small* is `Fr
 | Defaults | 20.3 | 50.7 | 8.9 | 137,000 |
 | Early | 22.2 | 51.3 | 8.5 | 144,000 |
 | Early, and small with `FreqInlineSize=100` | 23.6 | 47.2 | 8.5 | 152,000 |
-| **Early and small** | 24.0 | 46.6 | 9.0 | 156,000 |
+| Early and small | 24.0 | 46.6 | 9.0 | 156,000 |
 
-**Choice.** Early and small. Early alone moves compilation out of the measured period and raises the total; smaller compilations pay for that. The loop optimizations
+**The first choice** was early and small. Early alone moves compilation out of the measured period and raises the total; smaller compilations pay for that. The loop optimizations
 stay, since they cost little and long scans need them. The price is about 3 CPU-seconds more in a node's start and first load.
 
 | Further runs | Defaults | Early and small |
@@ -72,7 +72,20 @@ stay, since they cost little and long scans need them. The price is about 3 CPU-
 **The gain is a shorter warm-up, and not a cheaper steady state:** after four minutes both cost the same.
 
 The `reads` profile with phases of 6 to 8 s was too noisy to rank the options. Compacted scans cost 20% more CPU in a node's first run, and from 4% less to 8% more in its second.
-The catch-up of a reader cost twice the CPU and was 15 to 23% slower in both. It lasts a few seconds, so earlier compilation is the likely cause, but no profile was taken.
+The catch-up of a reader cost twice the CPU and was 15 to 23% slower in both. It lasts only a few seconds, and no profile was taken. A longer catch-up ran at the same rate with both.
+
+## Small compilations slow down scans
+
+That profile excludes the compilers' time, and with phases of 20 s its compacted scans again lost 20% (all columns) and 13% (few columns). With phases of 12 s, in million rows per CPU-second:
+
+| Option | All columns | Few columns |
+|---|---|---|
+| Defaults | 5.9 | 20.7 |
+| Early and small | 5.3 | 21.4 |
+| Early, and small with `FreqInlineSize=100` | 5.7 | 22.7 |
+| **Early** | 6.3 | 23.0 |
+
+**Choice.** Early, with the former inlining limits: they cost about 6 CPU-seconds once, and smaller ones would cost every scan. A node's start and first load take 2 to 6 CPU-seconds more than with the defaults.
 
 ## Failed refinements
 

@@ -62,7 +62,7 @@ On a later build, five times higher C2 thresholds left the network threads slowe
 Nodes without those roles use the serial collector with a small initial heap and no huge pages. A storage-only node had
 100 MiB resident after it joined and 106 MiB after the protocol checks; an idle node with all roles had 230 to 260 MiB.
 
-[compilation-policy.md](compilation-policy.md) has the later inlining limits and thresholds.
+[compilation-policy.md](compilation-policy.md) has the later thresholds.
 
 ## Pauses of at most 10 ms: missed
 

@@ -69,9 +69,8 @@ public final class JvmOptions {
     int coreCount = Runtime.getRuntime().availableProcessors();
     options.add(
         "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
-    // Inlining large methods and speculating on argument types cost compile time and gain nothing.
-    options.addAll(
-        List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500", "-XX:TypeProfileLevel=0"));
+    // Inlining whole column loops into their callers costs compile time and gains nothing.
+    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     if (plan.hasTableRole()) {
       options.addAll(COMPILATION_THRESHOLDS);
       options.addAll(deriveLargeHeapOptions(plan, coreCount));
