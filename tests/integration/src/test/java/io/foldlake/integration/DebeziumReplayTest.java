@@ -135,6 +135,32 @@ class DebeziumReplayTest extends DebeziumEventTest {
     assertRows(table, source);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reappliesUpdateAndRefusesDeleteAfterKeyChangeThatIsAlreadyStored(boolean isDelete)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1);
+    source.runInOneTransaction(() -> {
+      source.changeKeys(id -> id + 1);
+      if (isDelete) {
+        source.deleteRow(2);
+      } else {
+        source.updateRow(2, true, false);
+      }
+    });
+    Table table = createTable("stored_key_change_" + isDelete);
+    importEvents(table, source.events.subList(0, 3));
+
+    if (isDelete) {
+      assertThatThrownBy(() -> runImport(table, source.events, "--reapply-events"))
+          .hasMessageContaining("DEFERRABLE");
+    } else {
+      runImport(table, source.events, "--reapply-events");
+      assertRows(table, source);
+    }
+  }
+
   @Test
   void refusesToResumeAmongManyDuplicateKeys() throws IOException {
     DebeziumSource source = new DebeziumSource(true);

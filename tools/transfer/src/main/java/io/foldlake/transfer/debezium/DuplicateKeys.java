@@ -37,6 +37,7 @@ final class DuplicateKeys {
 
   private final TargetTable table;
   private final ChangeDecoder decoder;
+  private final boolean reappliesEvents;
   private Map<Long, List<Long>> rowHashesByKeyHash = new HashMap<>();
   private int rowCount;
   private boolean hasUnknownRows;
@@ -48,7 +49,12 @@ final class DuplicateKeys {
   private boolean hasKeyChange;
 
   /** {@code encodedRows} is a result of {@link #encodeRows}. */
-  DuplicateKeys(TargetTable table, ChangeDecoder decoder, @Nullable List<Long> encodedRows) {
+  DuplicateKeys(
+      TargetTable table,
+      ChangeDecoder decoder,
+      boolean reappliesEvents,
+      @Nullable List<Long> encodedRows) {
+    this.reappliesEvents = reappliesEvents;
     this.table = table;
     this.decoder = decoder;
     hasUnknownRows = encodedRows == null;
@@ -120,8 +126,12 @@ final class DuplicateKeys {
           : Target.STORED_ROW;
     }
     Long beforeHash = hashBeforeImage(change);
+    // An update of either of two equal rows has the same effect. A reapplied delete of one is
+    // UNKNOWN, since the table can have had its row before.
+    boolean prefersStoredRow =
+        canBeRepeated || !hasKeyChange || !change.isDelete() || reappliesEvents;
     if (beforeHash != null
-        && !((canBeRepeated || !hasKeyChange)
+        && !(prefersStoredRow
             && storedRow != null
             && beforeHash == table.hashRow(change, storedRow))
         && rowHashes.remove(beforeHash)) {

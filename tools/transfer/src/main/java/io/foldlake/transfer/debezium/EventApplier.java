@@ -81,8 +81,12 @@ public final class EventApplier {
         new UnavailableValues(decoder, unconfirmedValues, options.ambiguousNullAction());
     duplicateKeys =
         new DuplicateKeys(
-            target, decoder, options.reappliesEvents() ? List.of() : start.displacedRows());
-    repeatedDuplicateKeys = new DuplicateKeys(target, decoder, List.of());
+            target,
+            decoder,
+            options.reappliesEvents(),
+            options.reappliesEvents() ? List.of() : start.displacedRows());
+    repeatedDuplicateKeys =
+        new DuplicateKeys(target, decoder, options.reappliesEvents(), List.of());
     ambiguousColumnMask = start.ambiguousColumnMask();
   }
 
