@@ -249,6 +249,12 @@ final class CatalogComparison {
       coverage = CheckCoverage.PARTIAL;
       quorum = quorum.retainListedNodes(listing);
       return;
+    } else if (!hasWaitEnded
+        && listedIds != null
+        && !listedIds.containsAll(check.placement().listNodeIds())) {
+      // The listing of an emptied node does not show what a missing node holds.
+      StorageQuorum.ofPlacement(check.placement(), survey.findEmptyNodes(clusterId))
+          .requireComplete(listing);
     }
     quorum.requireComplete(listing);
     if (storedNames.isEmpty()
