@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -35,6 +36,12 @@ import java.util.stream.Stream;
  */
 final class ReplicatedPut {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * For this time, in which no upload becomes overdue, only the last copy or a failure wakes the
+   * task.
+   */
+  private static final Duration ALL_COPIES_TIMEOUT = Duration.ofMillis(50);
 
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
 
@@ -53,13 +60,14 @@ final class ReplicatedPut {
   private final int quorumCount;
   private final long nominalDelayNanos;
   private final long hedgeDelayNanos;
-  private final AtomicBoolean hasRemoteCopy = new AtomicBoolean();
+  private final AtomicBoolean hasTransferTime = new AtomicBoolean();
   private final List<Member> unusedMembers = new ArrayList<>();
   private final List<String> usedNodeIds = new ArrayList<>();
   private final List<Upload> pendingUploads = new ArrayList<>();
   private final List<Member> durableMembers = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private long lastCopyNanos;
+  private boolean hasDurableRemoteCopy;
   private boolean isFenced;
   private boolean isDiskFull;
 
@@ -70,6 +78,9 @@ final class ReplicatedPut {
     boolean isLate;
     boolean wasOverdue;
     volatile boolean isCancelled;
+
+    /** Written before {@code result} completes normally. */
+    long endNanos;
 
     Upload(Member member, long startNanos) {
       this.member = member;
@@ -108,6 +119,9 @@ final class ReplicatedPut {
    */
   boolean writeCopies() {
     Backoff backoff = new Backoff(scheduler, CHUNK_TIMEOUT);
+    if (startUploads() && !pendingUploads.isEmpty() && !hasLateUpload()) {
+      awaitCopies(pendingUploads.size(), ALL_COPIES_TIMEOUT);
+    }
     while (true) {
       collectResults();
       int copyCount = collectDomains(false).size();
@@ -179,13 +193,22 @@ final class ReplicatedPut {
         >= quorumCount;
   }
 
+  private boolean hasLateUpload() {
+    for (Upload upload : pendingUploads) {
+      if (upload.isLate) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void collectResults() {
     long nowNanos = scheduler.getNanoTime();
     for (Iterator<Upload> iterator = pendingUploads.iterator(); iterator.hasNext(); ) {
       Upload upload = iterator.next();
       if (upload.result.isDone()) {
         iterator.remove();
-        recordResult(upload, nowNanos);
+        recordResult(upload);
       }
     }
     for (Upload upload : pendingUploads) {
@@ -196,7 +219,7 @@ final class ReplicatedPut {
     }
   }
 
-  private void recordResult(Upload upload, long nowNanos) {
+  private void recordResult(Upload upload) {
     String nodeId = upload.member.nodeId();
     if (upload.result.isCompletedExceptionally()) {
       Throwable failure = upload.result.exceptionNow();
@@ -217,9 +240,12 @@ final class ReplicatedPut {
     if (response.isFenced()) {
       isFenced = true;
     } else {
+      if (durableMembers.isEmpty() || upload.endNanos - lastCopyNanos > 0) {
+        lastCopyNanos = upload.endNanos;
+      }
       durableMembers.add(upload.member);
+      hasDurableRemoteCopy |= !cluster.isLocal(nodeId);
       health.recordTimelyWrite(nodeId);
-      lastCopyNanos = nowNanos;
     }
   }
 
@@ -227,7 +253,7 @@ final class ReplicatedPut {
   private long computeRemainingNanos(Upload upload, long nowNanos) {
     long elapsedNanos = nowNanos - upload.startNanos;
     // The local copy says nothing about the network.
-    return durableMembers.stream().allMatch(member -> cluster.isLocal(member.nodeId()))
+    return !hasDurableRemoteCopy
         ? HedgeDelay.LATENESS_FACTOR * hedgeDelayNanos - elapsedNanos
         : hedgeDelayNanos - Math.min(elapsedNanos, nowNanos - lastCopyNanos);
   }
@@ -313,6 +339,7 @@ final class ReplicatedPut {
             .callNode(upload.member.nodeId(), writeMethod, requests.next(), CHUNK_TIMEOUT)
             .thenAccept(response -> {
               if (response.isFenced() || !requests.hasNext()) {
+                upload.endNanos = scheduler.getNanoTime();
                 recordTransferTime(upload);
                 upload.result.complete(response);
               } else if (upload.isCancelled) {
@@ -330,10 +357,10 @@ final class ReplicatedPut {
   private void recordTransferTime(Upload upload) {
     if (!cluster.isLocal(upload.member.nodeId())
         && !writeMethod.workClass().isElastic()
-        && !hasRemoteCopy.getAndSet(true)) {
+        && !hasTransferTime.getAndSet(true)) {
       health
           .getWriteDelay()
-          .recordTransferTime(scheduler.getNanoTime() - upload.startNanos, nominalDelayNanos);
+          .recordTransferTime(upload.endNanos - upload.startNanos, nominalDelayNanos);
     }
   }
 
@@ -349,10 +376,22 @@ final class ReplicatedPut {
         timeoutNanos = Math.min(timeoutNanos, computeRemainingNanos(upload, nowNanos));
       }
     }
-    scheduler.await(
-        CompletableFuture.anyOf(
-            pendingUploads.stream().map(upload -> upload.result).toArray(CompletableFuture[]::new)),
-        Duration.ofNanos(Math.max(timeoutNanos, 1)));
+    awaitCopies(1, Duration.ofNanos(Math.max(timeoutNanos, 1)));
+  }
+
+  /** Blocks until {@code copyCount} pending uploads have succeeded, or one has ended otherwise. */
+  private void awaitCopies(int copyCount, Duration timeout) {
+    var wakeUp = new CompletableFuture<Boolean>();
+    var missingCount = new AtomicInteger(copyCount);
+    for (Upload upload : pendingUploads) {
+      var _ =
+          upload.result.whenComplete((response, failure) -> {
+            if (failure != null || response.isFenced() || missingCount.decrementAndGet() == 0) {
+              wakeUp.complete(true);
+            }
+          });
+    }
+    scheduler.await(wakeUp, timeout);
   }
 
   /**
