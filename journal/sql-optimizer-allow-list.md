@@ -101,7 +101,7 @@ Medians and ranges in ms of three alternating runs (five of the last row), on th
 
 ## More of the later tests, tried through Foldlake
 
-These are wrong and not refused. `m` has a struct `s` of two fields and a string `x`.
+`DefectGuard` refuses the two quantiles, and `ends_with` with `COLLATE` on an argument. The others remain wrong. A macro for `strip_accents` was dropped, since it would evaluate its argument twice in every call. `m` has a struct `s` of two fields and a string `x`.
 
 | Query | Result | Expected |
 |---|---|---|

@@ -70,7 +70,15 @@ final class DefectGuard {
           new Defect(
               "strptime with a list of formats of which only some have a time zone",
               "use coalesce of a try_strptime for each format",
-              List.of(DefectGuard::mixesZonedFormats)));
+              List.of(DefectGuard::mixesZonedFormats)),
+          new Defect(
+              "COLLATE in the arguments of ends_with or suffix",
+              "apply lower or strip_accents to both arguments instead",
+              List.of(DefectGuard::hasCollatedSuffixArgument)),
+          new Defect(
+              "ORDER BY ... DESC in the arguments of quantile, or of quantile_cont or quantile_disc of another expression,",
+              "use percentile_cont or percentile_disc with WITHIN GROUP",
+              List.of(DefectGuard::hasDefectiveQuantileOrder)));
 
   private DefectGuard() {}
 
@@ -178,6 +186,25 @@ final class DefectGuard {
     return node.has("arg_orders")
         && (isCallOf(node, "rank", "percent_rank")
             || (isCallOf(node, "lead", "lag") && node.path("ignore_nulls").asBoolean()));
+  }
+
+  private static boolean hasCollatedSuffixArgument(JsonNode call) {
+    return isCallOf(call, "ends_with", "suffix")
+        && SyntaxTrees.listArguments(call).stream()
+            .anyMatch(argument -> hasClass(argument, "COLLATE"));
+  }
+
+  /** With WITHIN GROUP, the fraction is the only argument. */
+  private static boolean hasDefectiveQuantileOrder(JsonNode call) {
+    if (!isCallOf(call, "quantile", "quantile_cont", "quantile_disc")
+        || call.path("arguments").size() != 2) {
+      return false;
+    }
+    JsonNode order = call.at("/order_bys/orders/0");
+    return hasType(order, "DESCENDING")
+        && (isCallOf(call, "quantile")
+            || !SyntaxTrees.equalsIgnoringLocations(
+                order.path("expression"), call.at("/arguments/0/expression")));
   }
 
   private static boolean limitsRecursiveUnion(JsonNode node) {

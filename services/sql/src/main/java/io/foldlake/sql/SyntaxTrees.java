@@ -27,9 +27,7 @@ final class SyntaxTrees {
 
   /** Returns a tree without locations, so that equal expressions have equal trees. */
   JsonNode parseQuery(String sql) {
-    JsonNode tree = StatementGuard.parseQueries(session, sql, false);
-    visitObjects(tree, node -> node.remove(LOCATION_FIELDS));
-    return tree;
+    return removeLocations(StatementGuard.parseQueries(session, sql, false));
   }
 
   String formatQuery(JsonNode tree) {
@@ -91,6 +89,15 @@ final class SyntaxTrees {
             replaceNode(node, arguments[node.path("identifier").asInt() - 1].deepCopy());
           }
         });
+    return tree;
+  }
+
+  static boolean equalsIgnoringLocations(JsonNode left, JsonNode right) {
+    return removeLocations(left.deepCopy()).equals(removeLocations(right.deepCopy()));
+  }
+
+  private static JsonNode removeLocations(JsonNode tree) {
+    visitObjects(tree, node -> node.remove(LOCATION_FIELDS));
     return tree;
   }
 

@@ -52,6 +52,11 @@ class DefectGuardTest {
           SELECT max(n) > 100000 FROM %s USING SAMPLE 10 (reservoir, 1) | range(1000000) t(n), range(1) | (FROM range(1000000) t(n), range(1)) | true
           SELECT false %s (1 IN (SELECT 2)) | IN | = | true
           SELECT false %s ((EXISTS (SELECT true WHERE false))) | NOT IN | <> | false
+          SELECT ends_with(%s, 'c') | 'ABC' COLLATE NOCASE | lower('ABC') | true
+          SELECT suffix('cafe', %s) | 'é' COLLATE NOACCENT | strip_accents('é') | true
+          SELECT %s FROM range(10) t(x) | quantile(x, 0.25 ORDER BY x DESC) | percentile_disc(0.25) WITHIN GROUP (ORDER BY x DESC) | 7
+          SELECT %s FROM range(10) t(x) | quantile_cont(x, 0.25 ORDER BY -x DESC) | percentile_cont(0.25) WITHIN GROUP (ORDER BY x) | 2.25
+          SELECT %s FROM range(10) t(x) | quantile_disc(x, 0.25 ORDER BY -x DESC) | percentile_disc(0.25) WITHIN GROUP (ORDER BY x) | 2
           SELECT false %s (1 = ANY ([2, 3])) | IN | = | true
           """)
   void refusesWhatDuckDbGetsWrongAndRunsTheRemedy(
@@ -105,6 +110,9 @@ class DefectGuardTest {
           SELECT 1 IN ((SELECT 3) UNION SELECT 1 WHERE EXISTS (SELECT 2)) => true
           SELECT false IN (1 IN (SELECT 2), true) => true
           SELECT true IN (NOT EXISTS (SELECT 1 WHERE false)) => true
+          SELECT ends_with(s, 'c') FROM unnest(['abc']) t(s) ORDER BY s COLLATE NOCASE => true
+          SELECT quantile(x, 0.25 ORDER BY x) FROM range(10) t(x) => 2
+          SELECT quantile_cont(x, 0.25 ORDER BY x DESC) FROM range(10) t(x) => 6.75
           SELECT false IN (1 = ALL (SELECT 2)) => true
           SELECT regexp_matches(s, '(?:a|b)C|^z', 'i') FROM unnest(['xbc']) t(s) GROUP BY regexp_matches(s, '(?:a|b)C|^z', 'i') => true
           SELECT regexp_matches(s, 'abc|abc') FROM unnest(['abcx']) t(s) => true
