@@ -3,6 +3,7 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.ClusterDescription;
@@ -256,6 +257,7 @@ class ClusterLifecycleTest {
     assertThat(nodeDirectory.resolve("identity.properties")).doesNotExist();
   }
 
+  @JsonFormat(shape = JsonFormat.Shape.OBJECT)
   record VersionList(Map<String, NodeVersion> versionsByNodeId) {}
 
   @Test
