@@ -18,6 +18,7 @@ import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.store.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +93,8 @@ final class CatalogComparison {
 
   /**
    * Lets the leader serve its catalog, or throws the reason why it must not. With {@code
-   * hasWaitEnded}, missing storage nodes count only if the state is known to be old.
+   * hasWaitEnded}, missing storage nodes count only if the state is known to be old, or another
+   * node is emptied.
    */
   List<RecoveryReport> finishCheck(boolean hasWaitEnded, boolean isDryRun) {
     RecoveryMarker.checkNotSuperseded(survey.getMarkers(), clusterId);
@@ -245,16 +247,13 @@ final class CatalogComparison {
     }
     if (check.outdatedVersion() != 0 || !listLaterCopies().isEmpty()) {
       requireAllHolders();
-    } else if (hasWaitEnded && !quorum.findMissingNodes(listing).isEmpty()) {
-      coverage = CheckCoverage.PARTIAL;
-      quorum = quorum.retainListedNodes(listing);
-      return;
-    } else if (!hasWaitEnded
-        && listedIds != null
-        && !listedIds.containsAll(check.placement().listNodeIds())) {
-      // The listing of an emptied node does not show what a missing node holds.
-      StorageQuorum.ofPlacement(check.placement(), survey.findEmptyNodes(clusterId))
-          .requireComplete(listing);
+    } else {
+      checkEmptiedNodes();
+      if (hasWaitEnded && !quorum.findMissingNodes(listing).isEmpty()) {
+        coverage = CheckCoverage.PARTIAL;
+        quorum = quorum.retainListedNodes(listing);
+        return;
+      }
     }
     quorum.requireComplete(listing);
     if (storedNames.isEmpty()
@@ -262,6 +261,29 @@ final class CatalogComparison {
       throw createRefusal(
           "the object store has no catalog copy of cluster_id=%s, so storage nodes are missing or were emptied"
               .formatted(clusterId));
+    }
+  }
+
+  /**
+   * Throws, without a timeout, while a missing node can have the last copy of an emptied node's
+   * object.
+   */
+  private void checkEmptiedNodes() {
+    Set<String> memberIds = check.placement().listNodeIds();
+    Set<String> listedIds = survey.getListing().nodeIds();
+    Set<String> emptyIds = survey.findEmptyNodes(clusterId);
+    if (listedIds == null
+        || listedIds.containsAll(memberIds)
+        || Collections.disjoint(emptyIds, memberIds)) {
+      return;
+    }
+    List<String> missingIds =
+        StorageQuorum.ofPlacement(check.placement(), emptyIds)
+            .findMissingNodes(survey.getListing());
+    if (!missingIds.isEmpty()) {
+      throw createRefusal(
+          StorageQuorum.describeMissingNodes(missingIds)
+              + "; start the missing ones, or accept that loss with cluster recover --allow-missing-nodes");
     }
   }
 

@@ -151,6 +151,7 @@ class RecoverySequenceScenarioTest {
               .extracting(RecoveryReport::tableName)
               .containsExactly("dropped");
           assertThat(listTableNames(scenario))
+              .contains(SimulatedTable.NAME)
               .isSubsetOf(SimulatedTable.NAME, "recovered_" + droppedId);
           assertThat(callService(scenario, TableService::hasLostCluster)).isFalse();
         });
@@ -461,6 +462,55 @@ class RecoverySequenceScenarioTest {
 
           assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L);
           assertLossStaysUntilAccepted(scenario, "[n0, n1");
+        });
+  }
+
+  /**
+   * Commits key 2 to the first three nodes, reverts the coordinators, empties two of these nodes
+   * and stops the third for 120 s.
+   */
+  private static void revertWithoutTheLastHolder(Scenario scenario) {
+    createTable(scenario, OTHER);
+    scenario.sleepSeconds(12);
+    byte[] oldState = copyCoordinatorState(scenario);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    nodes.getLast().crashNode(true, Duration.ofSeconds(8));
+    scenario.sleepSeconds(4);
+    scenario.cluster.callGateway(nodes.getFirst(), service -> commitKey(service, 2));
+    scenario.sleepSeconds(1);
+    nodes.get(2).crashNode(true, Duration.ofMinutes(2));
+    scenario.cluster.revertCoordinators(oldState);
+    emptyDisks(scenario, 2);
+    scenario.sleepSeconds(70);
+    assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+        .contains("[n0, n1, n2]", "--allow-missing-nodes");
+  }
+
+  @Test
+  void revertedCoordinatorsWaitForTheLastHolderBesideEmptiedNodes() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          revertWithoutTheLastHolder(scenario);
+          scenario.sleepSeconds(90);
+
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L, 2L);
+        });
+  }
+
+  @Test
+  void acceptedLossEndsTheWaitForTheLastHolder() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          revertWithoutTheLastHolder(scenario);
+          scenario.cluster.callGateway(
+              scenario.cluster.getNodes().getFirst(),
+              service -> service.recoverTables(false, true));
+
+          assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+              .isNull();
+          scenario.sleepSeconds(90);
         });
   }
 
