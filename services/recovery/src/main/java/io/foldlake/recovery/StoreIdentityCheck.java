@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a node's external store until it is known to be the cluster's. Equal URLs do not prove
@@ -147,9 +146,8 @@ public final class StoreIdentityCheck {
     List<NodeInfo> registeredPeers = listPeers(view);
     List<NodeInfo> peers =
         registeredPeers.stream().filter(node -> view.isAlive(node.nodeId())).toList();
-    String probeName = registeredPeers.isEmpty() ? null : tryStoreProbe();
     List<ProbeReply> replies =
-        probeName == null ? List.of() : probePeers(peers, clusterId, probeName);
+        registeredPeers.isEmpty() ? List.of() : probePeers(peers, clusterId, storeProbe());
     if (!replies.isEmpty() && replies.getLast().isConfirmed()) {
       if (!replies.getLast().isListed()) {
         throw createMismatchError(describeMismatch(replies.getLast()));
@@ -173,7 +171,7 @@ public final class StoreIdentityCheck {
         throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, pendingReason);
       }
       putMarker(markerName);
-    } else if (probeName != null && replies.isEmpty()) {
+    } else if (!registeredPeers.isEmpty() && replies.isEmpty()) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,
           "a copy of the store has the cluster's marker too, and none of nodes=%s has listed this node's probe object; start one of them, or remove them with cluster remove"
@@ -195,16 +193,19 @@ public final class StoreIdentityCheck {
         .toList();
   }
 
-  /** Returns the object's name, or null if the put fails: a node also starts with a full bucket. */
-  private @Nullable String tryStoreProbe() {
+  /** Returns the object's name, or throws TEMPORARILY_REFUSED if the put fails. */
+  private String storeProbe() {
     String probeName =
         PROBE_NAMESPACE + "/0/" + HexFormat.of().toHexDigits(scheduler.generateRandomLong());
     try {
       putMarker(probeName);
       return probeName;
     } catch (FoldlakeException e) {
-      pendingReason = e.getDetail();
-      return null;
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the store refuses the probe object, so it can be a read-only copy; check AWS_ENDPOINT_URL_S3, the write permission and the bucket's quota: "
+              + e.getDetail(),
+          e);
     }
   }
 

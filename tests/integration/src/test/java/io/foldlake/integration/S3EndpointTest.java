@@ -15,7 +15,9 @@ import io.foldlake.node.NodeConfig;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.s3.S3Files;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +48,7 @@ class S3EndpointTest {
 
   @TempDir Path directory;
   private volatile boolean isProxyFailing;
+  private volatile boolean isProxyReadOnly;
 
   @AfterEach
   void restoreEndpoint() {
@@ -76,6 +80,51 @@ class S3EndpointTest {
       cluster.waitUntilReady();
       assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS))
           .isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  void waitsWithAReadOnlyCopyOfTheStore() throws IOException {
+    try (var cluster = startCluster(2);
+        var proxy = new ServerSocket(0, 50, LOOPBACK)) {
+      cluster.stopNode(1);
+      isProxyReadOnly = true;
+      Thread.startVirtualThread(() -> forwardConnections(proxy));
+      overrideEndpoint(proxy.getLocalPort());
+      try (var node = new Node(cluster.getConfig(1))) {
+        assertThat(node.awaitRegistration(Duration.ofSeconds(60))).isTrue();
+        assertThat(node.awaitStoreConfirmation(Duration.ofSeconds(10))).isFalse();
+
+        isProxyReadOnly = false;
+
+        assertThat(node.awaitStoreConfirmation(Duration.ofSeconds(60))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void refusesATableWhoseHeadAnOldCopyOfTheStoreLacks() throws Exception {
+    try (var cluster = startCluster(1);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
+        var scheduler = new SystemScheduler();
+        var files =
+            S3Files.connectTo(
+                Objects.requireNonNull(cluster.getConfig(0).objectStore()), scheduler)) {
+      Map<Long, Long> rows = createTableWithRows(client);
+      Table table = client.openTable("counters");
+      List<String> copiedNames = files.listFiles(table.getTableId() + "/");
+      CounterTable.commitChanges(client, table, new Random(2), 2, rows);
+      cluster.stopNode(0);
+      files.deleteFiles(
+          files.listFiles(table.getTableId() + "/").stream()
+              .filter(name -> !copiedNames.contains(name))
+              .toList());
+      cluster.startNode(0);
+      cluster.waitUntilReady();
+
+      ProcessCluster.waitUntil(() -> listProblemCodes(client).contains("table_unreadable"));
+      assertThatThrownBy(() -> CounterTable.scanRows(table, ScanRequest.ALL_ROWS))
+          .hasMessageContaining("DATA_UNAVAILABLE");
     }
   }
 
@@ -200,6 +249,15 @@ class S3EndpointTest {
       byte[] buffer = new byte[8192];
       int byteCount;
       while ((byteCount = source.getInputStream().read(buffer)) >= 0 && !isProxyFailing) {
+        if (isProxyReadOnly && new String(buffer, 0, byteCount, UTF_8).startsWith("PUT ")) {
+          source
+              .getOutputStream()
+              .write(
+                  "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+                      .getBytes(UTF_8));
+          source.getInputStream().transferTo(OutputStream.nullOutputStream());
+          return;
+        }
         destination.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException _) {
