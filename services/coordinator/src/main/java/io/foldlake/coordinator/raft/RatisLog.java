@@ -242,7 +242,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> appendEntry(LogEntry entry) {
-    return storage.requireServer().appendEntry(entry);
+    return requireWritableServer().appendEntry(entry);
+  }
+
+  /** Any entry can start a segment, which Ratis would create on a disk that was mounted since. */
+  private RatisServer requireWritableServer() {
+    try {
+      directory.checkClusterId();
+    } catch (IOException e) {
+      throw RecoveryGate.createRefusal(e.toString());
+    }
+    return storage.requireServer();
   }
 
   @Override
@@ -274,8 +284,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             "A group of memberCount=%d cannot grow; it must have 2 to %d members",
             members.size(), MAX_MEMBER_COUNT - 1);
       }
-      storage
-          .requireServer()
+      requireWritableServer()
           .changeMembers(
               members, Stream.concat(members.stream(), Stream.of(request.address())).toList());
     }
@@ -305,7 +314,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
           "Cannot remove address=%s: the remaining members have no quorum. %s",
           address, e.getDetail());
     }
-    storage.requireServer().changeMembers(configuration.members(), remaining);
+    requireWritableServer().changeMembers(configuration.members(), remaining);
   }
 
   /** Returns whether the member has enough reports to take part. */

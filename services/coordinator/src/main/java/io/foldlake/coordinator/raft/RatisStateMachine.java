@@ -153,6 +153,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized long takeSnapshot() throws IOException {
+    directory.checkClusterId();
     TermIndex applied = getLastAppliedTermIndex();
     if (applied.getIndex() < 0) {
       return RaftLog.INVALID_LOG_INDEX;

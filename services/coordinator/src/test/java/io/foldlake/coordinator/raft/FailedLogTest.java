@@ -148,6 +148,25 @@ class FailedLogTest {
   }
 
   @Test
+  void appendsNoEntryInTheDirectoryOfAnotherCluster() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 1)) {
+      group.commitSnapshots(1);
+      String leader = group.awaitLeader();
+      Files.write(
+          group.getDirectory(leader).resolve("member"),
+          MemberFile.ENVELOPE.encodeRecord(createMemberFile("mounted")));
+      var entry = new LogEntry(1, null, new Command.DeleteToken("after-mount"));
+
+      assertThatThrownBy(() -> group.getLog(leader).appendEntry(entry).join())
+          .hasMessageContaining("clusterId=mounted");
+      assertThat(group.findFiles(leader, "log_.*"))
+          .isNotEmpty()
+          .noneMatch(path ->
+              contentOf(path.toFile(), StandardCharsets.ISO_8859_1).contains("after-mount"));
+    }
+  }
+
+  @Test
   void keepsTheMemberFileOfAnotherCluster() throws IOException {
     try (var directory = new MemberDirectory(root, _ -> {})) {
       directory.updateFile(_ -> createMemberFile("claimed"));
@@ -157,6 +176,8 @@ class FailedLogTest {
       Path path = Files.write(root.resolve("member"), expectedBytes);
 
       assertThatThrownBy(directory::prepareRestart).hasMessageContaining("clusterId=mounted");
+      assertThatThrownBy(new RatisStateMachine(directory, new LogHealth(), () -> {})::takeSnapshot)
+          .hasMessageContaining("clusterId=mounted");
       assertThatThrownBy(directory::setLogAside).hasMessageContaining("clusterId=mounted");
       assertThatThrownBy(() -> directory.updateFile(file -> file.withStatus(DiskStatus.INCOMPLETE)))
           .hasMessageContaining("clusterId=mounted");
