@@ -4,6 +4,7 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorServer;
 import io.foldlake.coordinator.VersionCheck;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,7 +134,12 @@ public final class Node implements AutoCloseable {
               credentials,
               addComponent(
                   TokenService.startService(
-                      credentials, coordinator, scheduler, hasRole(NodeRole.GATEWAY))));
+                      credentials,
+                      transport,
+                      () -> listAddressesByNodeId(coordinator),
+                      coordinator,
+                      scheduler,
+                      hasRole(NodeRole.GATEWAY))));
     }
     var localNode =
         new NodeInfo(
@@ -211,6 +218,11 @@ public final class Node implements AutoCloseable {
       startTableRoles(context, statistics, monitoring, http);
     }
     return startedMembership;
+  }
+
+  private static Map<String, String> listAddressesByNodeId(Coordinator coordinator) {
+    return coordinator.getClusterStatus().view().nodes().values().stream()
+        .collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::address));
   }
 
   private ObjectStore openRemoteStore(

@@ -7,6 +7,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.SharedRead;
 import io.foldlake.coordinator.TokenState;
+import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +62,7 @@ public final class TokenService implements AutoCloseable {
 
   private final TokenKey key;
   private final RootTokenFile rootTokenFile;
+  private final Function<String, List<String>> listUnconfirmedNodes;
   private final Coordinator coordinator;
   private final Scheduler scheduler;
   private final SharedRead<TokenList> listReader = new SharedRead<>(this::readList);
@@ -72,11 +76,13 @@ public final class TokenService implements AutoCloseable {
   TokenService(
       TokenKey key,
       RootTokenFile rootTokenFile,
+      Function<String, List<String>> listUnconfirmedNodes,
       Coordinator coordinator,
       Scheduler scheduler,
       boolean refreshesOnDemand) {
     this.refreshesOnDemand = refreshesOnDemand;
     this.key = key;
+    this.listUnconfirmedNodes = listUnconfirmedNodes;
     this.rootTokenFile = rootTokenFile;
     this.coordinator = coordinator;
     this.scheduler = scheduler;
@@ -88,6 +94,8 @@ public final class TokenService implements AutoCloseable {
    */
   public static TokenService startService(
       NodeCredentials credentials,
+      Transport transport,
+      Supplier<Map<String, String>> listAddressesByNodeId,
       Coordinator coordinator,
       Scheduler scheduler,
       boolean isGateway) {
@@ -95,6 +103,8 @@ public final class TokenService implements AutoCloseable {
         new TokenService(
             credentials.getTokenKey(),
             credentials.getRootTokenFile(),
+            new RootTokenSurvey(transport, listAddressesByNodeId, credentials.getRootTokenFile())
+                ::listUnconfirmedNodes,
             coordinator,
             scheduler,
             !isGateway);
@@ -162,8 +172,8 @@ public final class TokenService implements AutoCloseable {
 
   /**
    * Returns false if the token is unknown or already revoked. Throws INVALID_ARGUMENT for a
-   * malformed id, and for a root token that this node lists, whose revocation would be lost with
-   * the coordinators.
+   * malformed id, and for a root token that any registered node can still list, whose revocation
+   * would be lost with the coordinators.
    */
   public boolean revokeToken(String tokenId) {
     if (!TokenKey.TOKEN_ID.matcher(tokenId).matches()) {
@@ -189,7 +199,16 @@ public final class TokenService implements AutoCloseable {
     }
     LOG.info("token_id={} revoked token_id={}", Caller.getCurrent().getTokenId(), tokenId);
     tryRefresh();
-    return TokenKey.isRootId(tokenId) ? !hasRecord : hasRecord;
+    if (!TokenKey.isRootId(tokenId)) {
+      return hasRecord;
+    }
+    List<String> nodeIds = listUnconfirmedNodes.apply(tokenId);
+    if (!nodeIds.isEmpty()) {
+      throw FoldlakeException.invalidArgument(
+          "token_id=%s is refused only while the coordinators keep their state, because nodes=%s still list it or do not answer; copy the new file=%s to them and start them, or remove them with cluster remove, then revoke it again",
+          tokenId, nodeIds, RootTokenFile.NAME);
+    }
+    return !hasRecord;
   }
 
   /**

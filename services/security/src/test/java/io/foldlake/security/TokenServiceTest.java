@@ -7,7 +7,9 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TokenState;
+import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +40,7 @@ class TokenServiceTest {
   private TokenService gateway;
   private boolean isCoordinatorDown;
   private int readCount;
+  private Function<String, List<String>> listUnconfirmedNodes = _ -> List.of();
   private long nowNanos;
   private long nowMillis = Instant.parse("2027-01-07T12:00:00Z").toEpochMilli();
 
@@ -59,6 +63,7 @@ class TokenServiceTest {
     return new TokenService(
         key,
         new RootTokenFile(directory),
+        tokenId -> listUnconfirmedNodes.apply(tokenId),
         createStub(Coordinator.class, this::callCoordinator),
         createStub(Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis),
         refreshesOnDemand);
@@ -105,6 +110,40 @@ class TokenServiceTest {
     assertThatThrownBy(caller::checkKnownToken).hasMessageStartingWith("UNAUTHENTICATED");
     assertThatThrownBy(caller::checkRecoveryRight).hasMessageStartingWith("UNAUTHENTICATED");
     assertThatThrownBy(caller::checkToken).hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void failsARootRevocationUntilEveryNodeHasDroppedTheId(@TempDir Path peerDirectory)
+      throws IOException {
+    String newId = "root" + TokenKey.generateTokenId();
+    var localFile = new RootTokenFile(directory);
+    var peerFile = new RootTokenFile(peerDirectory);
+    localFile.replaceUnlessListed(newId);
+    peerFile.replaceUnlessListed(ROOT_ID);
+    try (var scheduler = new SystemScheduler();
+        var local = new NettyTransport("127.0.0.1", 0, scheduler);
+        var peer = new NettyTransport("127.0.0.1", 0, scheduler);
+        var failingPeer = new NettyTransport("127.0.0.1", 0, scheduler)) {
+      Map<String, String> addresses =
+          new TreeMap<>(
+              Map.of(
+                  "n0",
+                  local.getLocalAddress(),
+                  "n1",
+                  peer.getLocalAddress(),
+                  "n2",
+                  failingPeer.getLocalAddress()));
+      var _ = new RootTokenSurvey(peer, () -> addresses, peerFile);
+      listUnconfirmedNodes =
+          new RootTokenSurvey(local, () -> addresses, localFile)::listUnconfirmedNodes;
+
+      assertThatThrownBy(() -> revokeToken(ROOT_ID)).hasMessageContaining("nodes=[n1, n2]");
+      assertThat(records).containsOnlyKeys(ROOT_ID);
+      peerFile.replaceUnlessListed(newId);
+      assertThatThrownBy(() -> revokeToken(ROOT_ID)).hasMessageContaining("nodes=[n2]");
+      addresses.remove("n2");
+      assertThat(revokeToken(ROOT_ID)).isFalse();
+    }
   }
 
   @Test
@@ -255,6 +294,7 @@ class TokenServiceTest {
         new TokenService(
             key,
             new RootTokenFile(directory),
+            _ -> List.of(),
             createStub(Coordinator.class, this::callCoordinator),
             scheduler,
             false);
