@@ -76,8 +76,8 @@ class FlinkWriterStateTest extends StoppedJobFixture {
   void keepsUncommittedRowAfterAddedColumn(String isChainingEnabled, String ignoresUnclaimedState)
       throws Exception {
     tables.getConfig().set("pipeline.operator-chaining.enabled", isChainingEnabled);
-    tables.getConfig().set(IGNORE_OPTION, ignoresUnclaimedState);
     runJob(insert);
+    tables.getConfig().set(IGNORE_OPTION, ignoresUnclaimedState);
     createSavepointWithUncommittedRow(insert);
     cluster.commitRows(sourceName, List.of(3, 30));
     tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");
@@ -103,6 +103,41 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     runJob(oddKeys);
     assertThat(cluster.scanRows(targetName))
         .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, MARKER_WEIGHT), List.of(3, 30));
+  }
+
+  @Test
+  void keepsUncommittedRowOfLastStatementIntoTable() throws Exception {
+    runJob(insert);
+    createSavepointWithUncommittedRow(insert);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    runJob("INSERT INTO " + sinkName + " SELECT * FROM consumed");
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, MARKER_WEIGHT));
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(3, 30L));
+  }
+
+  @Test
+  void refusesUncommittedRowOfMissingTableUnlessItIsDiscarded() throws Exception {
+    runJob(insert);
+    createSavepointWithUncommittedRow(insert);
+    String tableId = cluster.client.openTable(targetName).getTableId();
+    tables.executeSql("DROP TABLE " + targetName);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    String otherInsert = "INSERT INTO " + sinkName + " SELECT * FROM consumed";
+    assertThatThrownBy(() -> runJob(otherInsert))
+        .hasStackTraceContaining("foldlake.discarded-table-ids=" + tableId);
+    tables.getConfig().set("foldlake.discarded-table-ids", tableId);
+    runJob(otherInsert);
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(3, 30L));
+  }
+
+  @Test
+  void refusesToIgnoreStateWithoutCheckpointPath() {
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    assertThatThrownBy(() -> runJob(insert)).hasStackTraceContaining("has no checkpoint path");
+    assertThat(cluster.scanRows(targetName)).isEmpty();
   }
 
   @ParameterizedTest

@@ -147,7 +147,13 @@ final class SinkOperator extends AbstractStreamOperator<Void>
         new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
     SinkHistory restored =
         new WriterRestore(
-                context, getContainingTask().getEnvironment(), settings, recovery, directory)
+                context,
+                getContainingTask().getEnvironment(),
+                settings,
+                client,
+                recovery,
+                isCheckpointing,
+                directory)
             .recoverStates(runId, identity, jobWriters, !getOperatorConfig().isChainStart());
     if (!isCheckpointing && restored != null) {
       throw new UnrecoverableException(

@@ -88,6 +88,12 @@ final class SinkRecovery {
     return history;
   }
 
+  /** Returns whether a checkpoint that is not in {@code history} has begun to commit its rows. */
+  boolean hasSuccessor(SinkHistory history) {
+    CommitPosition position = readPosition(history.getCheckpointWriterId());
+    return position != null && !history.containsPosition(position);
+  }
+
   /** Detects a writer that is behind its state, which the history alone does not show. */
   private static boolean canContinueFrom(WriterState state, @Nullable CommitPosition position) {
     return state.lastPosition() == null

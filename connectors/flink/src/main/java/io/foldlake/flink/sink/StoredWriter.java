@@ -41,6 +41,14 @@ record StoredWriter(OperatorState state, SinkHistory history) {
     }
   }
 
+  /**
+   * Returns the argument of {@link SinkOperator#formatName}, as in the job that stored the state.
+   */
+  String getTableName() {
+    String operatorName = state.getOperatorName().orElseThrow();
+    return operatorName.substring(SinkOperator.NAME_PREFIX.length(), operatorName.length() - 1);
+  }
+
   /** Returns the share of {@code subtaskIndex}, and copies its rows to {@code directory}. */
   List<WriterState> readStates(int subtaskIndex, int parallelism, Path directory)
       throws IOException {

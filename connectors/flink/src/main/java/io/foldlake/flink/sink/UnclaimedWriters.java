@@ -69,10 +69,29 @@ final class UnclaimedWriters {
         : List.of();
   }
 
+  /**
+   * Returns, for the job's first running writer, the unclaimed writers of the tables that have no
+   * running writer.
+   */
+  List<StoredWriter> listWritersOfRemovedTables() {
+    List<WriterIdentity> running = listJobWritersWithout(OperatorState::isFullyFinished);
+    List<String> tableIds = running.stream().map(WriterIdentity::tableId).toList();
+    return running.indexOf(identity) == 0
+        ? otherTablesWriters.stream()
+            .filter(writer -> !tableIds.contains(writer.history().tableId()))
+            .toList()
+        : List.of();
+  }
+
   /** Returns the table's writers that claim no state that satisfies {@code predicate}. */
   private List<WriterIdentity> listWritersWithout(Predicate<OperatorState> predicate) {
-    return jobWriters.stream()
+    return listJobWritersWithout(predicate).stream()
         .filter(writer -> writer.tableId().equals(identity.tableId()))
+        .toList();
+  }
+
+  private List<WriterIdentity> listJobWritersWithout(Predicate<OperatorState> predicate) {
+    return jobWriters.stream()
         .filter(
             writer -> checkpoint.states().stream().filter(predicate).noneMatch(writer::claimsState))
         .toList();

@@ -1,5 +1,9 @@
 package io.foldlake.flink.sink;
 
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.flink.UnrecoverableException;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -7,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.TaskInfo;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.state.StateInitializationContext;
@@ -23,8 +29,12 @@ record WriterRestore(
     StateInitializationContext context,
     Environment environment,
     SinkSettings settings,
+    FoldlakeClient client,
     SinkRecovery recovery,
+    boolean isCheckpointing,
     Path directory) {
+  private static final ConfigOption<List<String>> DISCARDED_TABLE_IDS =
+      ConfigOptions.key("foldlake.discarded-table-ids").stringType().asList().defaultValues();
 
   /** Returns the history that the subtask continues, or null if the writer is new. */
   @Nullable SinkHistory recoverStates(
@@ -38,6 +48,9 @@ record WriterRestore(
         isFailover
             ? null
             : StoredCheckpoint.findRestored(environment, context.getRestoredCheckpointId());
+    if (isCheckpointing && !isFailover && checkpoint == null) {
+      refuseIgnoredState();
+    }
     UnclaimedWriters unclaimed =
         checkpoint == null ? null : new UnclaimedWriters(checkpoint, identity, jobWriters);
     StoredWriter predecessor = history == null ? findPredecessor(unclaimed) : null;
@@ -67,8 +80,68 @@ record WriterRestore(
       for (StoredWriter removed : unclaimed.listRemovedWriters()) {
         recovery.recoverWriters(removed.history(), removed.readStates(0, 1, directory));
       }
+      for (StoredWriter removed : unclaimed.listWritersOfRemovedTables()) {
+        recoverRemovedTable(removed);
+      }
     }
     return history;
+  }
+
+  /** A task without state cannot distinguish a restore without a path from a first start. */
+  private void refuseIgnoredState() {
+    var ignoreOption = StateRecoveryOptions.SAVEPOINT_IGNORE_UNCLAIMED_STATE;
+    if (environment.getJobConfiguration().get(ignoreOption)) {
+      throw new UnrecoverableException(
+          ("With %s=true, Flink can discard uncommitted rows, and the sink of table=%s has no"
+                  + " checkpoint path to read them from. Remove that option, or set %s to the"
+                  + " checkpoint that the job restores")
+              .formatted(
+                  ignoreOption.key(),
+                  settings.table().name(),
+                  StateRecoveryOptions.SAVEPOINT_PATH.key()));
+    }
+  }
+
+  /** Commits the rows of a writer whose table the job no longer writes. */
+  private void recoverRemovedTable(StoredWriter writer) throws IOException {
+    if (environment
+        .getJobConfiguration()
+        .get(DISCARDED_TABLE_IDS)
+        .contains(writer.history().tableId())) {
+      return;
+    }
+    List<WriterState> states = writer.readStates(0, 1, directory);
+    if (states.stream().allMatch(state -> state.transactions().isEmpty())) {
+      return;
+    }
+    var tableRecovery =
+        new SinkRecovery(
+            openRemovedTable(writer), client.getAllocator(), settings.isReplayAllowed());
+    // The statement can have moved to another job, which has committed these rows.
+    if (!tableRecovery.hasSuccessor(writer.history())) {
+      tableRecovery.recoverWriters(writer.history(), states);
+    }
+  }
+
+  private Table openRemovedTable(StoredWriter writer) {
+    String tableId = writer.history().tableId();
+    String cause = "another table has that name";
+    try {
+      Table table = client.openTable(writer.getTableName());
+      if (table.getTableId().equals(tableId)) {
+        return table;
+      }
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND && e.getCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      cause = e.getDetail();
+    }
+    throw new UnrecoverableException(
+        ("The restored checkpoint has rows of a removed statement, and table=%s cannot be opened to"
+                + " commit them: %s. Give the job access under that name, or set %s=%s if the table"
+                + " was dropped or the job was stopped with this savepoint")
+            .formatted(writer.getTableName(), cause, DISCARDED_TABLE_IDS.key(), tableId));
   }
 
   private @Nullable StoredWriter findPredecessor(@Nullable UnclaimedWriters unclaimed)
