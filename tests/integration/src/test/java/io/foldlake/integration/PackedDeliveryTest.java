@@ -56,6 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PackedDeliveryTest {
   private static final int COMMIT_ROW_COUNT = 400;
+  private static final String SENT_BYTES = "gateway_sent_bytes";
   private static final String CONVERTED_BYTES = "gateway_converted_changelog_bytes";
 
   private record GeneratedColumn(Field field, Function<Random, Object> generator) {
@@ -165,6 +166,30 @@ class PackedDeliveryTest {
           .isEqualTo(packed.rowsByReader().getFirst());
       assertThat(readCounters().get(CONVERTED_BYTES) > convertedBytes).isEqualTo(isFirstReader);
     }
+  }
+
+  @Test
+  void sendsFewerBytesPackedThanToStockClients() throws Exception {
+    ChangelogRequest all = ChangelogRequest.startAfter(0);
+    ChangelogRequest some = all.withColumns(List.of("code", "id", "stops", "flag"));
+    Delivery packed =
+        deliverChanges(
+            "sizes",
+            List.of(
+                all, all, all, all, all.withCommitTime(true), some, some.withBuckets(List.of(1))));
+
+    String columns = "'columns':['code','id','stops','flag']";
+    List<String> ticketFields = new ArrayList<>(Collections.nCopies(4, "'packed':false"));
+    ticketFields.addAll(List.of("'commit_time':true", columns, columns + ",'buckets':[1]"));
+    long initialBytes = readCounters().get(SENT_BYTES);
+    List<List<String>> stockRows = new ArrayList<>();
+    for (String fields : ticketFields) {
+      stockRows.add(readWithStockClient("sizes", fields));
+    }
+    long stockBytes = readCounters().get(SENT_BYTES) - initialBytes;
+
+    assertThat(packed.rowsByReader()).isEqualTo(stockRows).noneMatch(List::isEmpty);
+    assertThat(packed.counters().get(SENT_BYTES)).isPositive().isLessThan(stockBytes * 19 / 20);
   }
 
   @Test
