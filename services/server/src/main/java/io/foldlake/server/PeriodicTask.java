@@ -5,6 +5,7 @@ import io.foldlake.rpc.RpcException;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,13 +16,20 @@ public final class PeriodicTask implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
 
   private final Scheduler scheduler;
+  private final Executor executor;
   private final String name;
   private final Duration interval;
   private final Runnable action;
   private volatile boolean isClosed;
 
   public PeriodicTask(Scheduler scheduler, String name, Duration interval, Runnable action) {
+    this(scheduler, Runnable::run, name, interval, action);
+  }
+
+  public PeriodicTask(
+      Scheduler scheduler, Executor executor, String name, Duration interval, Runnable action) {
     this.scheduler = scheduler;
+    this.executor = executor;
     this.name = name;
     this.interval = interval;
     this.action = action;
@@ -29,7 +37,7 @@ public final class PeriodicTask implements AutoCloseable {
 
   /** Schedules the first run, one interval from now. */
   public void start() {
-    scheduler.schedule(interval, this::runAction);
+    scheduler.schedule(interval, () -> executor.execute(this::runAction));
   }
 
   private void runAction() {

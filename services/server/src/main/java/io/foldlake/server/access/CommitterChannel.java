@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,10 @@ final class CommitterChannel {
     boolean isSubmitting;
     @Nullable RuntimeException failure;
     @Nullable CompletableFuture<?> poll;
+
+    // Only the task that handles the latest poll accesses these, without the monitor.
+    long outcomeCount;
+    long assignmentVersion = -1;
 
     Session(String nodeId, CommitterProtocol.OpenResponse opened) {
       this.nodeId = nodeId;
@@ -140,29 +145,34 @@ final class CommitterChannel {
     isClosed = true;
   }
 
+  /** Makes one attempt to open a session. The channel has no thread while a poll is held. */
   private void runChannel() {
-    while (true) {
-      synchronized (this) {
-        if (!isInUse()) {
-          isRunning = false;
-          head.clearChanges();
-          openChannels.removeChannel(table.tableId(), this);
-          return;
-        }
+    synchronized (this) {
+      if (!isInUse()) {
+        isRunning = false;
+        head.clearChanges();
+        openChannels.removeChannel(table.tableId(), this);
+        return;
       }
-      try {
-        connectToCommitter(readState());
-      } catch (FoldlakeException e) {
-        // Readers are told as well, so that they move to a gateway that can reach the coordinator.
-        FoldlakeException failure =
-            e.getCode() == ErrorCode.TABLE_NOT_FOUND
-                ? e
-                : new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e);
-        refuseUnsentCommits(0, failure);
-        head.failWaiters(failure);
-        lastUseNanos = scheduler.getNanoTime() - openChannels.getIdleTimeoutNanos();
-      }
-      scheduler.sleep(RECONNECT_INTERVAL);
+    }
+    Session opened = null;
+    try {
+      opened = openSession(readState());
+    } catch (FoldlakeException e) {
+      // Readers are told as well, so that they move to a gateway that can reach the coordinator.
+      FoldlakeException failure =
+          e.getCode() == ErrorCode.TABLE_NOT_FOUND
+              ? e
+              : new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e);
+      refuseUnsentCommits(0, failure);
+      head.failWaiters(failure);
+      lastUseNanos = scheduler.getNanoTime() - openChannels.getIdleTimeoutNanos();
+    }
+
+    if (opened == null) {
+      scheduler.schedule(RECONNECT_INTERVAL, this::runChannel);
+    } else {
+      startSession(opened);
     }
   }
 
@@ -185,7 +195,7 @@ final class CommitterChannel {
     return state;
   }
 
-  private void connectToCommitter(TableState state) {
+  private @Nullable Session openSession(TableState state) {
     String nodeId =
         CommitterChoice.findNode(
             context.membership().getView(), table.tableId(), state.committerNodeId());
@@ -209,19 +219,32 @@ final class CommitterChannel {
               ErrorCode.TEMPORARILY_REFUSED,
               "the committer=%s of table=%s is not reachable"
                   .formatted(nodeId, table.tableName())));
-    } else {
-      runSession(new Session(nodeId, opened));
+      return null;
     }
+    return new Session(nodeId, opened);
   }
 
-  private void runSession(Session current) {
+  private void startSession(Session current) {
     synchronized (this) {
       session = current;
     }
+    continueSession(
+        current,
+        () -> {
+          sendCommits();
+          return true;
+        });
+  }
+
+  /** Sends the next poll if {@code step} returns true, and otherwise ends the session. */
+  private void continueSession(Session current, BooleanSupplier step) {
     String reason = "the committer stopped";
+    boolean isPolling = false;
     try {
-      sendCommits();
-      pollUntilClosed(current);
+      if (step.getAsBoolean()) {
+        pollCommitter(current);
+        isPolling = true;
+      }
     } catch (FoldlakeException | RpcException e) {
       reason = e.getMessage();
       LOG.info(
@@ -230,73 +253,41 @@ final class CommitterChannel {
           table.tableName(),
           reason);
     } finally {
-      List<SubmittedCommit> commits;
-      synchronized (this) {
-        session = null;
-        commits = List.copyOf(current.sentCommits.values());
-      }
-      FoldlakeException failure =
-          new FoldlakeException(
-              ErrorCode.COMMIT_UNKNOWN,
-              "table=%s: no outcome from committer=%s: %s"
-                  .formatted(table.tableName(), current.nodeId, reason));
-      commits.forEach(commit -> commit.failCommit(failure));
-      var _ =
-          context.callNode(
-              current.nodeId,
-              CommitterProtocol.CLOSE,
-              new CommitterProtocol.CloseRequest(current.opened.sessionId()),
-              OPEN_TIMEOUT);
-    }
-  }
-
-  private void pollUntilClosed(Session current) {
-    long outcomeCount = 0;
-    long assignmentVersion = -1;
-    while (true) {
-      CommitterProtocol.PollRequest request =
-          new CommitterProtocol.PollRequest(
-              current.opened.sessionId(),
-              outcomeCount,
-              head.getSnapshotId(),
-              assignmentVersion,
-              head.getReaderCount());
-      CommitterProtocol.PollResponse response = pollCommitter(current, request);
-      outcomeCount += response.outcomes().size();
-      assignmentVersion = response.assignmentVersion();
-      if (!response.bucketOwners().isEmpty()) {
-        bucketOwners = response.bucketOwners();
-        hints = response.hints();
-        ownerCount = Set.copyOf(bucketOwners).size();
-        ownersSignal.complete(null);
-      }
-      for (ByteBuffer changes : response.changes()) {
-        head.addChanges(
-            RecordCodec.decodeRecord(changes, CommitterProtocol.PublishedChanges.class));
-      }
-      head.observeHead(response.snapshotId(), response.manifestName());
-      response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));
-      boolean isEmpty =
-          response.outcomes().isEmpty()
-              && response.snapshotId() <= request.snapshotId()
-              && assignmentVersion == request.assignmentVersion();
-      // Silence can also mean that the committer is deposed and cut off together with this gateway.
-      if (response.isClosed() || (isEmpty && readState().term() > current.opened.term())) {
-        return;
-      }
-      synchronized (this) {
-        if (!isInUse()) {
-          session = null;
-          ownersSignal = new CompletableFuture<>();
-          bucketOwners = List.of();
-          return;
-        }
+      if (!isPolling) {
+        endSession(current, reason);
       }
     }
   }
 
-  private CommitterProtocol.PollResponse pollCommitter(
-      Session current, CommitterProtocol.PollRequest request) {
+  private void endSession(Session current, @Nullable String reason) {
+    List<SubmittedCommit> commits;
+    synchronized (this) {
+      session = null;
+      commits = List.copyOf(current.sentCommits.values());
+    }
+    FoldlakeException failure =
+        new FoldlakeException(
+            ErrorCode.COMMIT_UNKNOWN,
+            "table=%s: no outcome from committer=%s: %s"
+                .formatted(table.tableName(), current.nodeId, reason));
+    commits.forEach(commit -> commit.failCommit(failure));
+    var _ =
+        context.callNode(
+            current.nodeId,
+            CommitterProtocol.CLOSE,
+            new CommitterProtocol.CloseRequest(current.opened.sessionId()),
+            OPEN_TIMEOUT);
+    scheduler.schedule(RECONNECT_INTERVAL, this::runChannel);
+  }
+
+  private void pollCommitter(Session current) {
+    var request =
+        new CommitterProtocol.PollRequest(
+            current.opened.sessionId(),
+            current.outcomeCount,
+            head.getSnapshotId(),
+            current.assignmentVersion,
+            head.getReaderCount());
     CompletableFuture<CommitterProtocol.PollResponse> poll =
         context
             .callNode(
@@ -311,7 +302,49 @@ final class CommitterChannel {
         throw current.failure;
       }
     }
-    return Futures.join(poll);
+
+    var _ =
+        poll.whenComplete((_, _) ->
+            scheduler.execute(() ->
+                continueSession(
+                    current, () -> handleResponse(current, request, Futures.join(poll)))));
+  }
+
+  /** Returns whether the session continues. */
+  private boolean handleResponse(
+      Session current,
+      CommitterProtocol.PollRequest request,
+      CommitterProtocol.PollResponse response) {
+    current.outcomeCount += response.outcomes().size();
+    current.assignmentVersion = response.assignmentVersion();
+    if (!response.bucketOwners().isEmpty()) {
+      bucketOwners = response.bucketOwners();
+      hints = response.hints();
+      ownerCount = Set.copyOf(bucketOwners).size();
+      ownersSignal.complete(null);
+    }
+    for (ByteBuffer changes : response.changes()) {
+      head.addChanges(RecordCodec.decodeRecord(changes, CommitterProtocol.PublishedChanges.class));
+    }
+    head.observeHead(response.snapshotId(), response.manifestName());
+    response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));
+    boolean isEmpty =
+        response.outcomes().isEmpty()
+            && response.snapshotId() <= request.snapshotId()
+            && response.assignmentVersion() == request.assignmentVersion();
+    // Silence can also mean that the committer is deposed and cut off together with this gateway.
+    if (response.isClosed() || (isEmpty && readState().term() > current.opened.term())) {
+      return false;
+    }
+    synchronized (this) {
+      if (!isInUse()) {
+        session = null;
+        ownersSignal = new CompletableFuture<>();
+        bucketOwners = List.of();
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The end of a session loses its commits, and with them the work of all owners in that round. */

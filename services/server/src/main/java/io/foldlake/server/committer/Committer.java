@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * {@link CommitSequencer} through the {@link PreparePipeline} to the {@link SnapshotPublisher}, and
  * their outcomes back.
  *
- * <p>One task runs {@link #runCommitter} and owns all state that is not volatile or synchronized.
+ * <p>It has no thread between two iterations. One runs at a time, and owns all state that is not
+ * volatile or synchronized.
  */
 final class Committer {
   private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
@@ -50,9 +53,13 @@ final class Committer {
   private final SnapshotPublisher publisher;
   private final SnapshotTimestamps timestamps;
   private final TableMaintenance maintenance;
+  private final TableSchedulers schedulers;
+  private final Executor roundExecutor;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean isSettled;
   private volatile List<String> suggestedOwners = List.of();
   private boolean areOwnersChosen;
+  private long lastIterationNanos;
 
   /** Guarded by this. While it is set, the holder of the monitor owns the sequencer. */
   private boolean isWaitingForMemory;
@@ -65,8 +72,11 @@ final class Committer {
       LocalTable table,
       ServerSettings settings,
       ServerCounters counters,
+      TableSchedulers schedulers,
       TableState state,
       Snapshot head) {
+    this.schedulers = schedulers;
+    roundExecutor = schedulers.rounds().createExecutor();
     this.table = table;
     this.settings = settings;
     this.counters = counters;
@@ -156,42 +166,73 @@ final class Committer {
     term.requestStop();
   }
 
-  /** Runs until the committer is stopped, deposed, or cannot tell the outcome of a head update. */
-  void runCommitter() {
+  /**
+   * Returns a future that completes when the committer is stopped, deposed, or cannot tell the
+   * outcome of a head update.
+   */
+  CompletableFuture<Void> startCommitter() {
+    submitStep(() -> {
+      maintenance.start(
+          loadHead().getDefinition().options(), schedulers.maintenance().createExecutor());
+      return runIteration();
+    });
+    return termination;
+  }
+
+  /** {@code step} returns the time until the next iteration. */
+  private void submitStep(LongSupplier step) {
+    roundExecutor.execute(() -> runStep(step));
+  }
+
+  private void runStep(LongSupplier step) {
+    boolean hasSuccessor = false;
     try {
-      maintenance.start(loadHead().getDefinition().options());
-      while (!term.isStopping()) {
-        runIteration();
+      long waitNanos = term.isStopping() ? 0 : step.getAsLong();
+      if (!term.isStopping()) {
+        scheduleIteration(Math.min(waitNanos, MAX_WAIT_NANOS));
+        hasSuccessor = true;
       }
     } catch (FoldlakeException | CancellationException e) {
       LOG.info("{}: {}", term.describeStop(), e.getMessage());
     } catch (RuntimeException e) {
       LOG.error(term.describeStop(), e);
     } finally {
+      if (!hasSuccessor) {
+        closeCommitter();
+      }
+    }
+  }
+
+  private void closeCommitter() {
+    try {
       term.requestStop();
       timestamps.endPublication(false);
       maintenance.close();
       pipeline.endLargeCommit();
       sequencer.closeSequencer();
       sessions.closeSessions();
+    } finally {
+      termination.complete(null);
     }
   }
 
-  private void runIteration() {
-    CompletableFuture<Void> wakeup = term.getWakeup().renewSignal();
+  private long runIteration() {
     setWaitingForMemory(true);
-    long waitNanos =
-        table
-            .snapshotLog()
-            .runRound(
-                HEAD_COPY_COUNT * sessions.getHead().heapBytes(),
-                () -> {
-                  setWaitingForMemory(false);
-                  return runRoundsIfDue(loadHead());
-                });
-    if (waitNanos > 0) {
-      awaitWork(wakeup, Math.min(waitNanos, MAX_WAIT_NANOS));
-    }
+    return table
+        .snapshotLog()
+        .runRound(
+            HEAD_COPY_COUNT * sessions.getHead().heapBytes(),
+            () -> {
+              setWaitingForMemory(false);
+              Snapshot head = loadHead();
+              long waitNanos = planAttempt(head);
+              if (waitNanos > 0) {
+                return waitNanos;
+              }
+              runRounds(head);
+              // This sends the outcomes, which must not wait for the rounds of other tables.
+              return term.isStopping() ? 0 : planAttempt(loadHead());
+            });
   }
 
   private synchronized void setWaitingForMemory(boolean isWaiting) {
@@ -215,17 +256,31 @@ final class Committer {
     sessions.answerPolls();
   }
 
-  /** An evicted head is loaded again for an attempt, and rarely to ask about compactions. */
-  private void awaitWork(CompletableFuture<Void> wakeup, long firstWaitNanos) {
-    long startNanos = scheduler.getNanoTime();
-    long timeoutNanos = firstWaitNanos;
-    while (!scheduler.await(wakeup, Duration.ofNanos(timeoutNanos))
-        && table.snapshotLog().findHead(sessions.getHead().snapshotId()) == null
-        && getNanosUntilAttempt() == Long.MAX_VALUE
-        && (updateSettled(Long.MAX_VALUE)
-            || scheduler.getNanoTime() - startNanos < EVICTED_REVIEW_NANOS)) {
-      timeoutNanos = MAX_WAIT_NANOS;
+  /** Submits the next iteration at a wake-up or after {@code waitNanos}. Does not block. */
+  private void scheduleIteration(long waitNanos) {
+    CompletableFuture<Void> wakeup = term.getWakeup().getSignal();
+    if (waitNanos <= 0 || wakeup.isDone()) {
+      submitStep(this::runIteration);
+      return;
     }
+    CompletableFuture<Void> timeout = new CompletableFuture<>();
+    Runnable cancelTimer =
+        scheduler.schedule(Duration.ofNanos(waitNanos), () -> timeout.complete(null));
+    var _ =
+        CompletableFuture.anyOf(wakeup, timeout)
+            .thenRun(() -> {
+              cancelTimer.run();
+              submitStep(
+                  () -> wakeup.isDone() || needsIteration() ? runIteration() : Long.MAX_VALUE);
+            });
+  }
+
+  /** An evicted head is loaded again for an attempt, and rarely to ask about compactions. */
+  private boolean needsIteration() {
+    return table.snapshotLog().findHead(sessions.getHead().snapshotId()) != null
+        || getNanosUntilAttempt() != Long.MAX_VALUE
+        || (!updateSettled(Long.MAX_VALUE)
+            && scheduler.getNanoTime() - lastIterationNanos >= EVICTED_REVIEW_NANOS);
   }
 
   private Snapshot loadHead() {
@@ -237,13 +292,20 @@ final class Committer {
     return isSettled;
   }
 
-  /** Runs rounds until none is in flight, or else returns the time until one is due. */
-  private long runRoundsIfDue(Snapshot firstHead) {
-    reviewHead(firstHead);
+  /** Reviews {@code head}, and returns the time until an attempt is due. */
+  private long planAttempt(Snapshot head) {
+    var _ = term.getWakeup().renewSignal();
+    lastIterationNanos = scheduler.getNanoTime();
+    reviewHead(head);
     long waitNanos = getNanosUntilAttempt();
     updateSettled(waitNanos);
-    if (waitNanos > 0 || runLargeAttempt(firstHead)) {
-      return waitNanos;
+    return waitNanos;
+  }
+
+  /** Runs rounds until none is in flight. */
+  private void runRounds(Snapshot firstHead) {
+    if (runLargeAttempt(firstHead)) {
+      return;
     }
     startRound(firstHead);
     Snapshot head = firstHead;
@@ -261,7 +323,6 @@ final class Committer {
         reviewHead(head);
       }
     }
-    return 0;
   }
 
   /** Brings the owners up to date, and tells them and the gateways of {@code head}. */
@@ -347,11 +408,14 @@ final class Committer {
     }
   }
 
-  /** The rounds hold their memory until all have ended, so they yield to other tables. */
+  /**
+   * The rounds hold their memory and thread until all have ended, so they yield to other tables.
+   */
   private boolean canOverlap() {
     return pipeline.getRoundCount() > 0
         && pipeline.canOverlap()
         && !term.isStopping()
+        && !schedulers.rounds().hasWaitingTasks()
         && !table.snapshotLog().hasWaitingRounds();
   }
 

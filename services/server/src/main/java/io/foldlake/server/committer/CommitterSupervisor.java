@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +32,6 @@ import org.slf4j.LoggerFactory;
 final class CommitterSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofMillis(100);
-
-  /** Bounds the calls to the coordinator, and the heads that are being loaded. */
-  private static final int MAX_CONCURRENT_START_COUNT = 8;
 
   /**
    * Bounds the committers that no request has asked for. One that lasts, as for a large compaction,
@@ -51,7 +47,7 @@ final class CommitterSupervisor implements AutoCloseable {
   private final ServerCounters counters;
   private final IdleTableAuditor auditor;
   private final Map<String, ActiveTable> activeTables = new ConcurrentHashMap<>();
-  private final Semaphore startPermits = new Semaphore(MAX_CONCURRENT_START_COUNT, true);
+  private final TableSchedulers schedulers;
 
   /** Guarded by this. */
   private Queue<TableAssignment> dueTables = new ArrayDeque<>();
@@ -69,6 +65,7 @@ final class CommitterSupervisor implements AutoCloseable {
     this.settings = settings;
     this.counters = counters;
     this.auditor = auditor;
+    schedulers = TableSchedulers.createSchedulers(context.scheduler(), settings.coreCount());
   }
 
   int getActiveTableCount() {
@@ -120,7 +117,7 @@ final class CommitterSupervisor implements AutoCloseable {
       }
       Runnable suspension = table.pollSuspension();
       if (suspension != null) {
-        context.scheduler().execute(suspension);
+        schedulers.maintenance().createExecutor().execute(suspension);
       }
     }
     queueDueTables();
@@ -169,7 +166,7 @@ final class CommitterSupervisor implements AutoCloseable {
     if (existing != null) {
       return existing;
     }
-    context.scheduler().execute(() -> runTerm(tableId, table, cause));
+    schedulers.termChanges().createExecutor().execute(() -> startTerm(tableId, table, cause));
     return table;
   }
 
@@ -178,8 +175,8 @@ final class CommitterSupervisor implements AutoCloseable {
         context.membership().getView(), tableId, committerNodeId, context.getLocalNodeId());
   }
 
-  private void runTerm(String tableId, ActiveTable table, @Nullable TableAssignment cause) {
-    Duration restartDelay = RESTART_DELAY;
+  private void startTerm(String tableId, ActiveTable table, @Nullable TableAssignment cause) {
+    boolean hasStarted = false;
     try {
       Committer committer = beginTerm(tableId, cause);
       if (committer != null) {
@@ -187,54 +184,73 @@ final class CommitterSupervisor implements AutoCloseable {
         if (isClosed) {
           committer.stopCommitter();
         }
-        committer.runCommitter();
-        Long maintenanceMillis = table.findMaintenanceMillis();
-        if (maintenanceMillis != null) {
-          auditor.recordAudit(tableId, committer.getMaintenance());
-          context.coordinator().suspendTable(tableId, committer.getTerm(), maintenanceMillis);
-          counters.addCount("suspended_tables", 1);
-          counters.getRounds().releaseTable(tableId);
-          restartDelay = Duration.ZERO;
-        }
+        var _ =
+            committer
+                .startCommitter()
+                .thenRun(() ->
+                    schedulers
+                        .termChanges()
+                        .createExecutor()
+                        .execute(() -> endTerm(tableId, table, committer)));
+        hasStarted = true;
       }
     } catch (FoldlakeException e) {
-      LOG.info("cannot begin or end a term of tableId={}: {}", tableId, e.getMessage());
+      LOG.info("cannot begin a term of tableId={}: {}", tableId, e.getMessage());
     } finally {
-      table.getCommitter().completeExceptionally(createNotCommitterError(tableId));
-      context
-          .scheduler()
-          .schedule(
-              restartDelay,
-              () -> {
-                activeTables.remove(tableId);
-                startDueTables();
-              });
+      if (!hasStarted) {
+        removeTable(tableId, table, RESTART_DELAY);
+      }
     }
+  }
+
+  private void endTerm(String tableId, ActiveTable table, Committer committer) {
+    Duration restartDelay = RESTART_DELAY;
+    try {
+      Long maintenanceMillis = table.findMaintenanceMillis();
+      if (maintenanceMillis != null) {
+        auditor.recordAudit(tableId, committer.getMaintenance());
+        context.coordinator().suspendTable(tableId, committer.getTerm(), maintenanceMillis);
+        counters.addCount("suspended_tables", 1);
+        counters.getRounds().releaseTable(tableId);
+        restartDelay = Duration.ZERO;
+      }
+    } catch (FoldlakeException e) {
+      LOG.info("cannot end a term of tableId={}: {}", tableId, e.getMessage());
+    } finally {
+      removeTable(tableId, table, restartDelay);
+    }
+  }
+
+  private void removeTable(String tableId, ActiveTable table, Duration delay) {
+    table.getCommitter().completeExceptionally(createNotCommitterError(tableId));
+    context
+        .scheduler()
+        .schedule(
+            delay,
+            () -> {
+              activeTables.remove(tableId);
+              startDueTables();
+            });
   }
 
   /** Returns null if the table does not need a term on this node. */
   private @Nullable Committer beginTerm(String tableId, @Nullable TableAssignment cause) {
-    startPermits.acquireUninterruptibly();
-    try {
-      TableState state = context.coordinator().getTable(tableId);
-      if (!context.membership().getView().tables().containsKey(tableId)) {
-        context.membership().refreshView();
-      }
-      boolean isCauseOutdated =
-          cause != null
-              && (cause.term() != state.term()
-                  || !Objects.equals(cause.committerNodeId(), state.committerNodeId()));
-      if (isClosed || isCauseOutdated || !shouldCommit(tableId, state.committerNodeId())) {
-        return null;
-      }
-      return context
-          .coordinator()
-          .raiseTerm(tableId, state.term(), context.getLocalNodeId())
-          .map(this::createCommitter)
-          .orElse(null);
-    } finally {
-      startPermits.release();
+    TableState state = context.coordinator().getTable(tableId);
+    if (!context.membership().getView().tables().containsKey(tableId)) {
+      context.membership().refreshView();
     }
+    boolean isCauseOutdated =
+        cause != null
+            && (cause.term() != state.term()
+                || !Objects.equals(cause.committerNodeId(), state.committerNodeId()));
+    if (isClosed || isCauseOutdated || !shouldCommit(tableId, state.committerNodeId())) {
+      return null;
+    }
+    return context
+        .coordinator()
+        .raiseTerm(tableId, state.term(), context.getLocalNodeId())
+        .map(this::createCommitter)
+        .orElse(null);
   }
 
   private Committer createCommitter(TableState state) {
@@ -246,6 +262,7 @@ final class CommitterSupervisor implements AutoCloseable {
             table,
             settings,
             counters,
+            schedulers,
             state,
             table.snapshotLog().loadHead(state.headManifest()));
     counters.addCount("committer_terms", 1);

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -123,7 +124,7 @@ final class TableMaintenance implements AutoCloseable {
         context.membership().getView().nodes().size(), context.scheduler()::generateRandomLong);
   }
 
-  void start(TableOptions options) {
+  void start(TableOptions options, Executor executor) {
     long intervalMillis =
         Math.clamp(
             options.snapshotRetentionMillis() / 8,
@@ -133,11 +134,13 @@ final class TableMaintenance implements AutoCloseable {
         List.of(
             new PeriodicTask(
                 context.scheduler(),
+                executor,
                 "expire table " + table.tableName(),
                 Duration.ofMillis(intervalMillis),
                 () -> runExclusively(this::expireIfWorthLoading)),
             new PeriodicTask(
                 context.scheduler(),
+                executor,
                 "collect orphans of table " + table.tableName(),
                 orphanInterval,
                 () -> {

@@ -6,6 +6,11 @@ import java.util.concurrent.CompletableFuture;
 final class Wakeup {
   private volatile CompletableFuture<Void> signal = new CompletableFuture<>();
 
+  /** Returns the result of the last {@link #renewSignal}. */
+  CompletableFuture<Void> getSignal() {
+    return signal;
+  }
+
   void wakeTask() {
     signal.complete(null);
   }
