@@ -80,3 +80,11 @@ for 2.0.
   tokens without their constants.
 - Reading pages that the gateway does not own is about half of a scan's wall time. Caching them was not tried: only owners release the
   pages of merged files, so the cache would fill with dead files, and the gain would last only as long as a benchmark.
+
+## The least limit
+
+Earlier compilation and DuckDB 2.0 made both processes larger. In the Python tests, a node of `--memory 1g` reached 790 MiB beside a child that was idle at 163 MiB.
+After two margins of 32 MiB, the child's limit was about its idle size, so its JVM exited in three test cases of two full runs, although both processes fitted.
+The first guess, from jemalloc's message that it could not create a thread, was DuckDB's background threads; that was another effect of the same limit.
+
+The limit is now at least 48 MiB above the child's size at its start. The node still kills a child with which it exceeds `--memory`. Heaps below 1 GiB compile at the default thresholds.

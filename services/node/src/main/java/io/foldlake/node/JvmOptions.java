@@ -21,7 +21,8 @@ public final class JvmOptions {
 
   /**
    * Most code of a snapshot runs a few times a second. With the default thresholds, it stays in the
-   * interpreter for a minute and in slow profiling code for a quarter of an hour.
+   * interpreter for a minute and in slow profiling code for a quarter of an hour. A small node
+   * needs the memory of the additional code for its SQL process.
    */
   private static final List<String> COMPILATION_THRESHOLDS =
       List.of(
@@ -72,7 +73,7 @@ public final class JvmOptions {
     // Inlining whole column loops into their callers costs compile time and gains nothing.
     options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     if (plan.hasTableRole()) {
-      options.addAll(COMPILATION_THRESHOLDS);
+
       options.addAll(deriveLargeHeapOptions(plan, coreCount));
     } else {
       options.addAll(deriveSmallHeapOptions(config));
@@ -118,6 +119,9 @@ public final class JvmOptions {
                 "-XX:MetaspaceSize=512m",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
+    if (plan.heapBytes() >= 1L << 30) {
+      options.addAll(COMPILATION_THRESHOLDS);
+    }
     if (plan.heapBytes() >= 1L << 30 && plan.heapBytes() < 8L << 30) {
       // In the smaller default regions, each buffer of 1 MiB is humongous, and evacuations fail
       // for lack of free regions.

@@ -20,18 +20,21 @@ final class DataLimit {
   /** For the code and stack pages that later queries touch. */
   private static final long RESERVE_BYTES = 32 << 20;
 
+  /** With less, an allocation of the JVM fails, which ends the process instead of one query. */
+  private static final long MIN_GROWTH_BYTES = 48 << 20;
+
   private static final MethodHandle GET_LIMIT = findLimitFunction("getrlimit");
   private static final MethodHandle SET_LIMIT = findLimitFunction("setrlimit");
 
   private final long offsetBytes;
+  private final long minLimitBytes;
 
   /** Must be called when all threads have started. */
   DataLimit() {
     long processId = ProcessHandle.current().pid();
-    offsetBytes =
-        ProcessMemory.readStatusBytes(processId, "VmData")
-            - ProcessMemory.readStatusBytes(processId, "VmRSS")
-            - RESERVE_BYTES;
+    long dataBytes = ProcessMemory.readStatusBytes(processId, "VmData");
+    minLimitBytes = dataBytes + MIN_GROWTH_BYTES;
+    offsetBytes = dataBytes - ProcessMemory.readStatusBytes(processId, "VmRSS") - RESERVE_BYTES;
   }
 
   private static MethodHandle findLimitFunction(String name) {
@@ -44,8 +47,7 @@ final class DataLimit {
       MemorySegment limits = arena.allocate(JAVA_LONG, 2);
       int status = (int) GET_LIMIT.invokeExact(RLIMIT_DATA, limits);
       long hardLimit = limits.getAtIndex(JAVA_LONG, 1);
-      // The kernel takes a soft limit of 0 for the hard one.
-      long softLimit = Math.max(1, maxResidentBytes + offsetBytes);
+      long softLimit = Math.max(minLimitBytes, maxResidentBytes + offsetBytes);
       limits.setAtIndex(
           JAVA_LONG, 0, Long.compareUnsigned(softLimit, hardLimit) < 0 ? softLimit : hardLimit);
       if (status != 0 || (int) SET_LIMIT.invokeExact(RLIMIT_DATA, limits) != 0) {

@@ -225,6 +225,18 @@ class SqlEngineTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void runsSmallQueriesWhileTheNodeLeavesLessThanTheMargins() {
+    long limitBytes = 4L << 30;
+    long freeBytes = 250 << 20;
+    try (SqlEngine engine =
+        createEngine(new ProcessMemory(() -> limitBytes - freeBytes, limitBytes))) {
+      assertThat(runQuery(engine, "SELECT count(DISTINCT range) FROM range(100000)"))
+          .containsExactly("100000");
+    }
+  }
+
+  @Test
   void startsAnotherProcessAfterTheNodeGrewOrTheProcessWasKilled() {
     long limitBytes = 1 << 30;
     var nodeBytes = new AtomicLong();
