@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 40;
+  private static final int SEED_COUNT = 60;
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {
