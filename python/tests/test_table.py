@@ -81,6 +81,52 @@ def test_looks_up_and_deletes_many_keys(table):
     assert len(table.get_rows([])) == 0
 
 
+def test_looks_up_from_a_minimum_snapshot(table):
+    for value in "abc":
+        snapshot_id = table.upsert_rows({"id": [1], "value": [value]}).snapshot_id
+        assert table.get_row(1, min_snapshot_id=snapshot_id) == {"id": 1, "value": value}
+
+    for key_count in (2, 20_000, 400_000):
+        keys = list(range(key_count))
+        assert table.get_rows(keys, min_snapshot_id=snapshot_id)["value"].to_pylist() == ["c"]
+        with pytest.raises(foldlake.SnapshotNotFoundError, match="snapshot_id=1000 is after"):
+            table.get_rows(keys, min_snapshot_id=1000)
+    with pytest.raises(foldlake.InvalidArgumentError, match="not both"):
+        table.get_row(1, snapshot_id=1, min_snapshot_id=1)
+    with pytest.raises(foldlake.TableNotFoundError):
+        table.get_row(1, min_snapshot_id="abc:1")
+
+
+@pytest.mark.parametrize(
+    ("fields", "metadata", "expected_error"),
+    [
+        ({"table_id": None}, b"", "INVALID_ARGUMENT: min_snapshot_id=0 needs table_id"),
+        ({"snapshot_id": 0}, b"", "INVALID_ARGUMENT: give snapshot_id=0 or min_snapshot_id=0"),
+        ({}, b'{"min_snapshot_id": 9}', "SNAPSHOT_NOT_FOUND: .* min_snapshot_id=9 "),
+        ({"min_snapshot_id": 8}, b'{"min_snapshot_id": 0}', "SNAPSHOT_NOT_FOUND: .* min_snapshot_id=8 "),
+        ({}, b'{"min_snapshot_id": -1}', "INVALID_ARGUMENT: .*min_snapshot_id"),
+        ({}, b'{"snapshot_id": 0}', "INVALID_ARGUMENT: unknown field=snapshot_id"),
+        ({}, b" " * 513, "LIMIT_EXCEEDED: the metadata"),
+    ],
+)
+def test_refuses_an_invalid_minimum_snapshot(table, fields, metadata, expected_error):
+    command = table.encode_request(**{"op": "lookup", "min_snapshot_id": 0, **fields})
+    keys = pa.record_batch({"id": [1]})
+
+    def exchange_keys():
+        writer, reader = table.pool.get_connection()[1].do_exchange(
+            flight.FlightDescriptor.for_command(command)
+        )
+        with writer:
+            writer.begin(keys.schema)
+            writer.write_with_metadata(keys, metadata)
+            writer.done_writing()
+            reader.read_all()
+
+    with pytest.raises(pa.ArrowException, match=expected_error):
+        exchange_keys()
+
+
 def test_raises_typed_errors_and_changes_nothing(client, table):
     with pytest.raises(foldlake.InvalidArgumentError, match=r"^INVALID_ARGUMENT: .*colour") as raised:
         table.upsert_rows({"id": [1], "value": ["a"], "colour": ["red"]})

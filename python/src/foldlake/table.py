@@ -133,22 +133,43 @@ class Table:
         return Scan(self._reference, self._resolve_snapshot(snapshot_id, tag), selection)
 
     def get_row(
-        self, *key: Any, snapshot_id: int | str | None = None, tag: str | None = None
+        self,
+        *key: Any,
+        snapshot_id: int | str | None = None,
+        tag: str | None = None,
+        min_snapshot_id: int | str | None = None,
     ) -> dict[str, Any] | None:
         """Return the row whose key columns have the given values, or None."""
-        return next(iter(self.get_rows([key], snapshot_id=snapshot_id, tag=tag).to_pylist()), None)
+        rows = self.get_rows([key], snapshot_id=snapshot_id, tag=tag, min_snapshot_id=min_snapshot_id)
+        return next(iter(rows.to_pylist()), None)
 
     def get_rows(
-        self, keys: Rows, *, snapshot_id: int | str | None = None, tag: str | None = None
+        self,
+        keys: Rows,
+        *,
+        snapshot_id: int | str | None = None,
+        tag: str | None = None,
+        min_snapshot_id: int | str | None = None,
     ) -> pa.Table:
-        """Return the rows of the keys that exist, from one snapshot and in the order of `keys`."""
+        """Return the rows of the keys that exist, from one snapshot and in the order of `keys`.
+
+        With `min_snapshot_id`, that is any published snapshot from this one on, instead of the latest.
+        """
         version = self.schema_version
         key_rows = flatten_encodings(convert_keys(keys, version.key_schema)).combine_chunks()
         batches = split_batches(key_rows)
-        snapshot_id = self._resolve_snapshot(snapshot_id, tag)
-        if snapshot_id is None and len(batches) > 1:
-            snapshot_id = self.describe_table()["snapshot_id"]
-        parts = [self._look_up_batch(batch, snapshot_id, version) for batch in batches]
+        exact_id = self._resolve_snapshot(snapshot_id, tag)
+        min_id = self._resolve_snapshot(min_snapshot_id, None)
+        if exact_id is not None and min_id is not None:
+            raise InvalidArgumentError(f"give snapshot_id={exact_id} or min_snapshot_id={min_id}, not both")
+        if exact_id is None and len(batches) > 1:
+            exact_id, min_id = max(self.describe_table()["snapshot_id"], min_id or 0), None
+        fields = {
+            "snapshot_id": exact_id,
+            "min_snapshot_id": min_id,
+            "schema_snapshot_id": version.snapshot_id,
+        }
+        parts = [self._look_up_batch(batch, fields) for batch in batches]
         return pa.concat_tables(parts) if parts else create_empty_table(self.schema)
 
     def read_changes(
@@ -343,12 +364,8 @@ class Table:
             raise SnapshotNotFoundError(f"table={self.name} has no tag={tag}")
         return tags[tag]
 
-    def _look_up_batch(
-        self, keys: pa.RecordBatch, snapshot_id: int | str | None, version: SchemaVersion
-    ) -> pa.Table:
-        descriptor = flight.FlightDescriptor.for_command(
-            self.encode_request(op="lookup", snapshot_id=snapshot_id, schema_snapshot_id=version.snapshot_id)
-        )
+    def _look_up_batch(self, keys: pa.RecordBatch, fields: Mapping[str, Any]) -> pa.Table:
+        descriptor = flight.FlightDescriptor.for_command(self.encode_request(op="lookup", **fields))
 
         def exchange_keys(connection: flight.FlightClient) -> pa.Table:
             writer, reader = connection.do_exchange(descriptor)
@@ -362,5 +379,5 @@ class Table:
             rows = self.pool.run_request(exchange_keys)
         except SchemaChangedError:
             # The table was altered after the reply's schema was sent. A new exchange has the new one.
-            return self._look_up_batch(keys, snapshot_id, version)
+            return self._look_up_batch(keys, fields)
         return rows.sort_by("_request_index").drop_columns("_request_index").replace_schema_metadata()

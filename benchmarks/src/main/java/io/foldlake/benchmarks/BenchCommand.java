@@ -322,6 +322,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
             readPhases == null ? EnumSet.allOf(ReadPhase.class) : EnumSet.copyOf(readPhases);
         if (workload.analysts() == null) {
           phases.remove(ReadPhase.SINGLE_LOOKUP);
+          phases.remove(ReadPhase.RECENT_LOOKUP);
         }
         return new ReadBenchmark(connections, workload, phases, this).runPhases();
       }

@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up rows by primary key on long-lived exchanges, each with up to 64 requests in flight. A
- * single key goes to the node that owns it. Unless the session reads a fixed snapshot, a lookup
+ * single key goes to the node that owns it. Unless it is given a snapshot or a minimum, a lookup
  * sees every commit acknowledged before it began.
  *
  * <p>Thread-safe. Callbacks of the futures must not wait for the session.
@@ -29,10 +30,12 @@ public final class LookupSession implements AutoCloseable {
   private final @Nullable List<String> columns;
   private final BucketLocator locator;
 
-  /** By the gateway of an owner; the empty key stands for any gateway. */
-  private final Map<Optional<Gateway>, Exchange> exchanges = new HashMap<>();
+  private final Map<Route, Exchange> exchanges = new HashMap<>();
 
   private boolean isClosed;
+
+  /** What the requests of one exchange share. A null {@code gateway} stands for any. */
+  private record Route(@Nullable Gateway gateway, boolean hasMinSnapshot) {}
 
   LookupSession(Table table, @Nullable Long snapshotId, @Nullable List<String> columns) {
     this.table = table.copyHandle();
@@ -46,10 +49,19 @@ public final class LookupSession implements AutoCloseable {
    * reads it.
    */
   public Optional<Map<String, @Nullable Object>> lookUpRow(Object... keyValues) {
+    return lookUpRecentRow(null, keyValues);
+  }
+
+  /**
+   * As {@link #lookUpRow}, with the {@code minSnapshot} of {@link #lookUpRows(VectorSchemaRoot,
+   * ChangelogPosition)}.
+   */
+  public Optional<Map<String, @Nullable Object>> lookUpRecentRow(
+      @Nullable ChangelogPosition minSnapshot, Object... keyValues) {
     try (VectorSchemaRoot keys =
             ArrowValues.createBatch(
                 table.getKeySchema(), List.of(Arrays.asList(keyValues)), table.getAllocator());
-        LookupResult result = lookUpRows(keys)) {
+        LookupResult result = lookUpRows(keys, minSnapshot)) {
       if (result.rows().getRowCount() == 0) {
         return Optional.empty();
       }
@@ -61,7 +73,15 @@ public final class LookupSession implements AutoCloseable {
 
   /** Looks up a batch of the key columns in one snapshot. */
   public LookupResult lookUpRows(VectorSchemaRoot keys) {
-    CompletableFuture<LookupResult> future = lookUpRowsAsync(keys);
+    return lookUpRows(keys, null);
+  }
+
+  /**
+   * Looks up a batch in any one published snapshot from {@code minSnapshot} on, which saves the
+   * gateway its call to the coordinator. Null selects the session's snapshot.
+   */
+  public LookupResult lookUpRows(VectorSchemaRoot keys, @Nullable ChangelogPosition minSnapshot) {
+    CompletableFuture<LookupResult> future = lookUpRowsAsync(keys, minSnapshot);
     try {
       return UnaryCall.awaitResult(future);
     } catch (CancellationException e) {
@@ -75,22 +95,43 @@ public final class LookupSession implements AutoCloseable {
    * 64 lookups in flight.
    */
   public CompletableFuture<LookupResult> lookUpRowsAsync(VectorSchemaRoot keys) {
-    TableWriter.checkRows(keys);
-    return selectExchange(keys)
-        .pipeline
-        .submitRequest(keys.getSchema(), List.of(MessageEncoder.encodeBatch(keys)), false);
+    return lookUpRowsAsync(keys, null);
   }
 
-  private synchronized Exchange selectExchange(VectorSchemaRoot keys) {
+  /** Starts {@link #lookUpRows(VectorSchemaRoot, ChangelogPosition)}. */
+  public CompletableFuture<LookupResult> lookUpRowsAsync(
+      VectorSchemaRoot keys, @Nullable ChangelogPosition minSnapshot) {
+    TableWriter.checkRows(keys);
+    Long minSnapshotId = table.resolveOptionalPosition(minSnapshot);
+    if (minSnapshotId != null && snapshotId != null) {
+      throw FoldlakeException.invalidArgument(
+          "a session of snapshot_id=%d takes no min_snapshot_id=%d", snapshotId, minSnapshotId);
+    }
+    return submitKeys(
+        findOwnerGateway(keys), keys.getSchema(), MessageEncoder.encodeBatch(keys), minSnapshotId);
+  }
+
+  private CompletableFuture<LookupResult> submitKeys(
+      @Nullable Gateway gateway, Schema schema, byte[] batch, @Nullable Long minSnapshotId) {
+    byte[] message =
+        minSnapshotId == null
+            ? batch
+            : MessageEncoder.addMetadata(
+                batch, Json.encodeObject("min_snapshot_id", minSnapshotId));
+    return selectExchange(new Route(gateway, minSnapshotId != null))
+        .pipeline
+        .submitRequest(schema, List.of(message), false);
+  }
+
+  private synchronized Exchange selectExchange(Route route) {
     if (isClosed) {
       throw new IllegalStateException("The lookup session is closed");
     }
-    return exchanges.computeIfAbsent(
-        Optional.ofNullable(findOwnerGateway(keys)), gateway -> new Exchange(gateway.orElse(null)));
+    return exchanges.computeIfAbsent(route, Exchange::new);
   }
 
   /** Several keys need one snapshot of several owners, which a gateway provides. */
-  private @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
+  private synchronized @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
     List<String> owners =
         keys.getRowCount() == 1 ? locator.getLocations(null).lookupNodes() : List.of();
     int bucket =
@@ -111,20 +152,20 @@ public final class LookupSession implements AutoCloseable {
   }
 
   private final class Exchange implements RequestPipeline.Protocol<LookupResult> {
-    private final @Nullable Gateway gateway;
+    private final Route route;
     private final RequestPipeline<LookupResult> pipeline;
     private final BatchDecoder decoder = new BatchDecoder(table.getAllocator());
     private final List<FlightMessage> replyBatches = new ArrayList<>();
     private Schema replySchema = new Schema(List.of());
 
-    Exchange(@Nullable Gateway gateway) {
-      this.gateway = gateway;
+    Exchange(Route route) {
+      this.route = route;
       pipeline = new RequestPipeline<>(table.getPool(), FlightMethod.DO_EXCHANGE, this, 0);
     }
 
     @Override
     public @Nullable Gateway findPreferredGateway(long requestBytes) {
-      return gateway;
+      return route.gateway();
     }
 
     @Override
@@ -135,6 +176,8 @@ public final class LookupSession implements AutoCloseable {
           "lookup",
           "snapshot_id",
           snapshotId,
+          "min_snapshot_id",
+          route.hasMinSnapshot() ? 0 : null,
           "columns",
           columns,
           "schema_snapshot_id",

@@ -52,6 +52,7 @@ final class Analysts {
   record Scan(long scheduledMicros, long latencyMicros, long snapshotId, Digest digest) {}
 
   private final TrafficContext context;
+  private final boolean sendsMinSnapshot;
   private final Schedule schedule;
   private final KeySample sample;
   private final LatencySeries lookupLatencies = new LatencySeries();
@@ -59,7 +60,8 @@ final class Analysts {
   private final LookupChecker lookupChecker;
   private final Queue<Scan> scans = new ConcurrentLinkedQueue<>();
 
-  Analysts(TrafficContext context) {
+  Analysts(TrafficContext context, boolean sendsMinSnapshot) {
+    this.sendsMinSnapshot = sendsMinSnapshot;
     this.context = context;
     schedule = context.workload().schedule();
     sample = context.workload().createKeySample();
@@ -126,7 +128,8 @@ final class Analysts {
                 : null;
         inFlight.addLast(
             session
-                .lookUpRowsAsync(request)
+                .lookUpRowsAsync(
+                    request, sendsMinSnapshot ? table.createPosition(minSnapshotId) : null)
                 .thenAccept(result -> {
                   latencies.recordLatency(sendMicros, clock.getElapsedMicros() - sendMicros);
                   try (result) {

@@ -162,7 +162,7 @@ public final class ReadBenchmark {
       usages.put(
           phase,
           switch (phase) {
-            case SINGLE_LOOKUP -> measureSingleLookups(table, context);
+            case SINGLE_LOOKUP, RECENT_LOOKUP -> measureSingleLookups(table, context, phase);
             case BATCHED_LOOKUP -> measureBatchedLookups(table, context);
             case FULL_SCAN -> measureScans(table, Projection.FULL_ROW);
             case NARROW_SCAN -> measureScans(table, Projection.CHARGES);
@@ -183,7 +183,7 @@ public final class ReadBenchmark {
         putUsage(
             phase.getFieldPrefix(),
             switch (phase) {
-              case SINGLE_LOOKUP, BATCHED_LOOKUP -> "key";
+              case SINGLE_LOOKUP, RECENT_LOOKUP, BATCHED_LOOKUP -> "key";
               case LIVE_READERS -> "change";
               default -> "row";
             },
@@ -206,9 +206,9 @@ public final class ReadBenchmark {
     return cpuSeconds > 0 ? itemCount / cpuSeconds : Double.NaN;
   }
 
-  private ReadMeter.Usage measureSingleLookups(Table table, TrafficContext context)
+  private ReadMeter.Usage measureSingleLookups(Table table, TrafficContext context, ReadPhase phase)
       throws InterruptedException {
-    Analysts analysts = new Analysts(context);
+    Analysts analysts = new Analysts(context, phase == ReadPhase.RECENT_LOOKUP);
     Workload.Lookups load = requireNonNull(workload.analysts()).singleLookups();
     List<FoldlakeClient> clients =
         IntStream.range(0, load.connectionCount())
@@ -233,7 +233,8 @@ public final class ReadBenchmark {
               () -> latencies.sumSeconds(0, schedule.getTotalSeconds()).getTotalCount());
       tasks.awaitTasks("the lookups", sessions, workload.getStepTimeout());
       report.putLatencies(
-          "single_lookup", latencies.sumSeconds(schedule.warmupSeconds(), schedule.getEndSecond()));
+          phase.getFieldPrefix(),
+          latencies.sumSeconds(schedule.warmupSeconds(), schedule.getEndSecond()));
       sampledLookups.addAll(analysts.getSampledLookups());
       return usage;
     }

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The kinds of reads that the profile {@code reads} measures, in the order in which they run. */
 public enum ReadPhase {
   SINGLE_LOOKUP,
+  /** The same lookups with {@code min_snapshot_id}, which is the last acknowledged snapshot. */
+  RECENT_LOOKUP,
   BATCHED_LOOKUP,
   FULL_SCAN,
   NARROW_SCAN,

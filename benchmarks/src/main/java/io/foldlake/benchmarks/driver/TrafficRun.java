@@ -84,7 +84,7 @@ final class TrafficRun implements AutoCloseable {
         driverId.selectIndexes(workload.writerCount()).stream()
             .map(index -> new ChangeWriter(context, statistics, index))
             .toList();
-    analysts = new Analysts(context);
+    analysts = new Analysts(context, /* sendsMinSnapshot= */ false);
     createReaders(connections, assignment);
     consumers.put(LIVE_CONSUMER_PREFIX + driverId.index(), liveReaders);
     consumers.put(PAUSED_CONSUMER_PREFIX + "_" + driverId.index(), pausedReaders);

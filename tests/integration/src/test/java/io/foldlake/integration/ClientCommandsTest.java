@@ -125,6 +125,10 @@ class ClientCommandsTest extends RunningClusterTest {
             cluster.runCommand(
                 "scan", "types", "--columns", "id,name", "--filter", "tiny is_not_null"))
         .isEqualTo("id  name\n-5  @a\\x1b[2J\n");
+    assertThat(
+            cluster.runJsonCommand("get", "types", "@a\u001b[2J", "-5", "--min-snapshot-id", "1"))
+        .isEqualTo(expected);
+    assertFailure(1, "SNAPSHOT_NOT_FOUND: ", "get", "types", "b", "7", "--min-snapshot-id", "99");
     assertThat(cluster.runCommand("--format", "json", "get", "types", "b", "7")).isEqualTo("[]\n");
     assertThat(cluster.runJsonCommand("scan", "types", "--limit", "1")).hasSize(1);
   }

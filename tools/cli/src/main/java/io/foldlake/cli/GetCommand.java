@@ -2,6 +2,7 @@ package io.foldlake.cli;
 
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
+import io.foldlake.common.ChangelogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foldlake get}. */
@@ -23,14 +25,22 @@ final class GetCommand extends SingleTableCommand {
 
   @Mixin SnapshotSelection snapshot = new SnapshotSelection();
 
+  @Option(
+      names = "--min-snapshot-id",
+      paramLabel = "[TABLE_ID:]ID",
+      description = "Any snapshot from this one on, instead of the latest.")
+  @Nullable String minSnapshotId;
+
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
     Long snapshotId = snapshot.findSnapshotId(table);
+    ChangelogPosition minSnapshot =
+        minSnapshotId == null ? null : ChangelogPosition.parsePosition(minSnapshotId);
     try (LookupSession session =
         snapshotId == null
             ? table.openLookupSession()
             : table.openLookupSessionAt(table.createPosition(snapshotId))) {
-      var row = session.lookUpRow(keyValues.toArray());
+      var row = session.lookUpRecentRow(minSnapshot, keyValues.toArray());
       Printer.RowPrinter rows =
           row.isPresent()
               ? printer.startRows(List.copyOf(row.get().keySet()))

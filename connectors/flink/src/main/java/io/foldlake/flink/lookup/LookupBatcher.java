@@ -1,10 +1,12 @@
 package io.foldlake.flink.lookup;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.rows.BatchBuilder;
 import io.foldlake.flink.rows.BinaryRows;
@@ -23,7 +25,11 @@ import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the keys that arrive during one round trip as the next request, from its own thread. */
+/**
+ * Sends the keys that arrive during one round trip as the next requests, from its own thread. The
+ * first reads the latest snapshot. The keys of the others have arrived before it was sent, so any
+ * snapshot from that one on has every commit that was acknowledged before them.
+ */
 final class LookupBatcher {
   /** With keys of 64 KiB, this is the protocol's limit. */
   private static final int MAX_BATCH_KEY_COUNT = 1000;
@@ -34,6 +40,7 @@ final class LookupBatcher {
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
 
   private final FoldlakeClient client;
+  private final Table table;
   private final LookupSession session;
   private final @Nullable SnapshotPin pin;
   private final BatchBuilder keys;
@@ -54,7 +61,7 @@ final class LookupBatcher {
     client = reference.connection().connectClient();
     columns = rowType.getFieldNames();
     try {
-      Table table = reference.openTable(client);
+      table = reference.openTable(client);
       pin = snapshotId == null ? null : new SnapshotPin(table, pinName, snapshotId);
       session =
           table.openLookupSessionAt(
@@ -92,12 +99,19 @@ final class LookupBatcher {
         if (first == null) {
           continue;
         }
-        List<Request> batch = new ArrayList<>(List.of(first));
-        requests.drainTo(batch, MAX_BATCH_KEY_COUNT - 1);
-        try {
-          serveBatch(batch);
-        } catch (RuntimeException e) {
-          batch.forEach(request -> request.future().completeExceptionally(e));
+        List<Request> arrived = new ArrayList<>(List.of(first));
+        requests.drainTo(arrived);
+        ChangelogPosition minSnapshot = null;
+        for (List<Request> batch : Lists.partition(arrived, MAX_BATCH_KEY_COUNT)) {
+          if (isClosed) {
+            return;
+          }
+          try {
+            long snapshotId = serveBatch(batch, minSnapshot);
+            minSnapshot = pin == null ? table.createPosition(snapshotId) : null;
+          } catch (RuntimeException e) {
+            batch.forEach(request -> request.future().completeExceptionally(e));
+          }
         }
       }
     } catch (InterruptedException | CancellationException e) {
@@ -105,18 +119,20 @@ final class LookupBatcher {
     }
   }
 
-  private void serveBatch(List<Request> batch) {
+  /** Returns the id of the snapshot that was read. */
+  private long serveBatch(List<Request> batch, @Nullable ChangelogPosition minSnapshot) {
     keys.clearRows();
     batch.forEach(request -> keys.appendRow(request.key()));
-    try (LookupResult result = session.lookUpRows(keys.getBatch())) {
+    try (LookupResult result = session.lookUpRows(keys.getBatch(), minSnapshot)) {
       VectorSchemaRoot found = result.rows();
       BinaryRows rows = rowReader.readRows(found);
       IntVector requestIndexes = (IntVector) found.getVector("_request_index");
       for (int index = 0; index < rows.getRowCount(); index++) {
         batch.get(requestIndexes.get(index)).future().complete(Optional.of(rows.getRow(index)));
       }
+      batch.forEach(request -> request.future().complete(Optional.empty()));
+      return result.snapshotId();
     }
-    batch.forEach(request -> request.future().complete(Optional.empty()));
   }
 
   void closeBatcher() {

@@ -49,6 +49,8 @@ public final class LookupExchange implements CallListener, MessageSource {
 
   private static final int MAX_REQUEST_BYTES = 64 << 20;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final String MIN_SNAPSHOT_ID = "min_snapshot_id";
+  private static final int MAX_METADATA_BYTES = 512;
   private static final int PART_OVERHEAD_BYTES = 512;
   private static final int PART_KEY_COUNT = 8192;
   private static final int MAX_RUNNING_PART_COUNT = 128;
@@ -62,7 +64,11 @@ public final class LookupExchange implements CallListener, MessageSource {
    * @param batchSnapshotId the snapshot of the batch, which its first part determines
    */
   private record Part(
-      RowBatch keys, int firstIndex, boolean isLast, CompletableFuture<Long> batchSnapshotId) {
+      RowBatch keys,
+      int firstIndex,
+      boolean isLast,
+      @Nullable Long minSnapshotId,
+      CompletableFuture<Long> batchSnapshotId) {
     long getSizeBytes() {
       return keys.getSizeBytes() + PART_OVERHEAD_BYTES;
     }
@@ -75,6 +81,7 @@ public final class LookupExchange implements CallListener, MessageSource {
   private final FlightCall call;
   private final TableHandle table;
   private final @Nullable Long snapshotId;
+  private final @Nullable Long minSnapshotId;
   private final ColumnBinding binding;
   private final List<ColumnDefinition> selectedColumns;
   private final List<ColumnDefinition> keyColumns;
@@ -97,10 +104,19 @@ public final class LookupExchange implements CallListener, MessageSource {
   private List<Integer> columnIndexes;
 
   public LookupExchange(GatewayContext context, FlightCall call, JsonRequest request) {
-    request.allowFields("snapshot_id", "columns", ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    request.allowFields(
+        "snapshot_id", MIN_SNAPSHOT_ID, "columns", ColumnBinding.SCHEMA_SNAPSHOT_ID);
     this.context = context;
     this.call = call;
     this.snapshotId = request.findSnapshotId("snapshot_id");
+    this.minSnapshotId = request.findSnapshotId(MIN_SNAPSHOT_ID);
+    if (minSnapshotId != null && snapshotId != null) {
+      throw FoldlakeException.invalidArgument(
+          "give snapshot_id=%d or min_snapshot_id=%d, not both", snapshotId, minSnapshotId);
+    }
+    if (minSnapshotId != null && request.findString("table_id") == null) {
+      throw FoldlakeException.invalidArgument("min_snapshot_id=%d needs table_id", minSnapshotId);
+    }
     this.table = context.openTable(call, request);
     GatewayContext.checkSnapshotId(table, request);
     TableDefinition naming =
@@ -221,7 +237,24 @@ public final class LookupExchange implements CallListener, MessageSource {
     var _ = pins.removeFirst().thenAccept(SnapshotReader::close);
   }
 
+  /** Returns the exchange's minimum, which the metadata of a batch can raise for that batch. */
+  private @Nullable Long findMinSnapshotId(ByteRange metadata) {
+    if (minSnapshotId == null || metadata.getLength() == 0) {
+      return minSnapshotId;
+    }
+    if (metadata.getLength() > MAX_METADATA_BYTES) {
+      throw FoldlakeException.limitExceeded(
+          "the metadata of a lookup batch exceeds limit_bytes=%d", MAX_METADATA_BYTES);
+    }
+    return Math.max(
+        minSnapshotId,
+        JsonRequest.parseRequest(metadata.copyToArray())
+            .allowFields(MIN_SNAPSHOT_ID)
+            .getSnapshotId(MIN_SNAPSHOT_ID));
+  }
+
   private void receiveKeys(FlightData data) {
+    Long batchMinSnapshotId = findMinSnapshotId(data.metadata());
     List<RowBatch> slices = new ArrayList<>();
     AtomicLong requestBytes = new AtomicLong();
     boolean isRequest =
@@ -238,6 +271,10 @@ public final class LookupExchange implements CallListener, MessageSource {
                     slices, keys.sliceRows(from, Math.min(keys.rowCount(), from + PART_KEY_COUNT)));
               }
             });
+    if (!isRequest && minSnapshotId != null && data.metadata().getLength() > 0) {
+      throw FoldlakeException.invalidArgument(
+          "the metadata with min_snapshot_id=%d must be on a batch of keys", batchMinSnapshotId);
+    }
     if (isRequest && slices.isEmpty()) {
       addSlice(slices, BatchSender.createEmptyBatch(keyColumns));
     }
@@ -245,7 +282,12 @@ public final class LookupExchange implements CallListener, MessageSource {
     int firstIndex = 0;
     for (int index = 0; index < slices.size(); index++) {
       Part part =
-          new Part(slices.get(index), firstIndex, index == slices.size() - 1, batchSnapshotId);
+          new Part(
+              slices.get(index),
+              firstIndex,
+              index == slices.size() - 1,
+              batchMinSnapshotId,
+              batchSnapshotId);
       firstIndex += part.keys().rowCount();
       queuedBytes.addAndGet(part.getSizeBytes());
       queued.add(part);
@@ -276,20 +318,29 @@ public final class LookupExchange implements CallListener, MessageSource {
   }
 
   private CompletableFuture<TableHandle.LookupResponse> lookUpFirstPart(Part part) {
+    Long minId = part.minSnapshotId();
     if (part.isLast()) {
-      return requestRows(snapshotId, part.keys());
+      return minId == null
+          ? requestRows(snapshotId, part.keys())
+          : trackLookup(table.lookUpRecentRows(minId, part.keys()));
     }
     pins.addLast(context.scheduler().submit(() -> table.openSnapshotLazily(snapshotId)));
     return pins.getLast()
-        .thenCompose(reader -> requestRows(reader.getSnapshot().getSnapshotId(), part.keys()));
+        .thenCompose(reader ->
+            requestRows(
+                Math.max(reader.getSnapshot().getSnapshotId(), minId == null ? 0 : minId),
+                part.keys()));
   }
 
-  /** Starts a lookup that is cancelled if the call ends while it is queued. */
-  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
   private CompletableFuture<TableHandle.LookupResponse> requestRows(
       @Nullable Long requestedSnapshotId, RowBatch keys) {
-    CompletableFuture<TableHandle.LookupResponse> lookup =
-        table.lookUpRows(requestedSnapshotId, keys);
+    return trackLookup(table.lookUpRows(requestedSnapshotId, keys));
+  }
+
+  /** Has a lookup cancelled if the call ends while it is queued. */
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+  private CompletableFuture<TableHandle.LookupResponse> trackLookup(
+      CompletableFuture<TableHandle.LookupResponse> lookup) {
     unansweredLookups.add(lookup);
     var _ = lookup.whenComplete((_, _) -> unansweredLookups.remove(lookup));
     return lookup;

@@ -48,12 +48,12 @@ final class ClusterTable implements TableHandle {
 
   private final ServerContext context;
   private final LocalTable table;
-  private final ServerCounters counters;
+
   private final HeadTracker headTracker = new HeadTracker();
   private final CommitterChannel channel;
   private final SnapshotResolver resolver;
   private final OpenSnapshots pins;
-  private final LookupBatcher lookups;
+  private final TableLookups lookups;
   private final StagingCommitBuilder.Target commitTarget;
 
   ClusterTable(
@@ -64,12 +64,11 @@ final class ClusterTable implements TableHandle {
       OpenChannels openChannels) {
     this.context = context;
     this.table = table;
-    this.counters = counters;
+
     channel = new CommitterChannel(context, table, headTracker, openChannels);
     pins = new OpenSnapshots(context, table.tableId());
     resolver = new SnapshotResolver(context.coordinator(), table, headTracker, pins);
-    lookups =
-        new LookupBatcher(context.scheduler(), resolver, new LookupRouter(context, table, channel));
+    lookups = new TableLookups(context, table, headTracker, resolver, channel, counters);
     commitTarget =
         new StagingCommitBuilder.Target(context.scheduler(), stagingArea, channel, counters);
   }
@@ -213,12 +212,12 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public CompletableFuture<LookupResponse> lookUpRows(@Nullable Long snapshotId, RowBatch keyRows) {
-    long startNanos = context.scheduler().getNanoTime();
-    CompletableFuture<LookupResponse> response = lookups.lookUpRows(snapshotId, keyRows);
-    var _ =
-        response.thenRun(
-            () -> counters.recordLookup(context.scheduler().getNanoTime() - startNanos));
-    return response;
+    return lookups.lookUpRows(snapshotId, keyRows);
+  }
+
+  @Override
+  public CompletableFuture<LookupResponse> lookUpRecentRows(long minSnapshotId, RowBatch keyRows) {
+    return lookups.lookUpRecentRows(minSnapshotId, keyRows);
   }
 
   @Override

@@ -120,6 +120,12 @@ final class CommitterChannel {
     return bucketOwners;
   }
 
+  /** Returns whether a committer pushes the heads of this handle's history to the gateway. */
+  synchronized boolean isFollowingHead() {
+    return session != null
+        && session.opened.term() / TableState.RECOVERY_TERM_GAP == table.recoveryCount();
+  }
+
   RoutingHints getHints() {
     return hints;
   }

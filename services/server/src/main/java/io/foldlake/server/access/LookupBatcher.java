@@ -53,6 +53,7 @@ final class LookupBatcher {
   private final SnapshotResolver resolver;
   private final LookupRouter router;
   private final LateLookups lateLookups;
+  private final boolean readsHead;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
@@ -76,7 +77,12 @@ final class LookupBatcher {
     }
   }
 
-  LookupBatcher(Scheduler scheduler, SnapshotResolver resolver, LookupRouter router) {
+  /**
+   * Without {@code readsHead}, the latest snapshot is the last one that the gateway has heard of.
+   */
+  LookupBatcher(
+      Scheduler scheduler, SnapshotResolver resolver, LookupRouter router, boolean readsHead) {
+    this.readsHead = readsHead;
     this.scheduler = scheduler;
     this.resolver = resolver;
     this.router = router;
@@ -267,22 +273,25 @@ final class LookupBatcher {
   private LateLookups.Replies findRows(
       @Nullable Long snapshotId, RowBatch keyRows, List<Request> batch) {
     Snapshot guess =
-        snapshotId == null && keyRows.rowCount() < SMALL_BATCH_KEY_COUNT
+        readsHead && snapshotId == null && keyRows.rowCount() < SMALL_BATCH_KEY_COUNT
             ? resolver.findLoadedHead()
             : null;
     LookupRouter.StartedLookup speculative =
         guess == null || router.needsReservation(guess, keyRows.rowCount())
             ? null
             : router.startLookup(guess, guess, keyRows);
-    TableHandle.TableHead head = resolver.readHead();
-    Snapshot snapshot = resolver.resolveSnapshot(head, snapshotId);
+    TableHandle.TableHead head = readsHead ? resolver.readHead() : null;
+    Snapshot snapshot =
+        head == null
+            ? resolver.readThroughHead(known -> known)
+            : resolver.resolveSnapshot(head, snapshotId);
     Runnable release = router.reserveRows(snapshot, keyRows.rowCount());
     LateLookups.Replies replies;
     try {
       LookupRouter.StartedLookup lookup =
           speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
               ? speculative
-              : router.startLookup(head.snapshot(), snapshot, keyRows);
+              : router.startLookup(head == null ? snapshot : head.snapshot(), snapshot, keyRows);
       replies =
           lateLookups.collectReplies(
               lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);

@@ -178,12 +178,7 @@ final class SnapshotResolver {
     if (snapshotId < 0) {
       throw FoldlakeException.invalidArgument("snapshot_id=%d is negative", snapshotId);
     }
-    if (snapshotId > state.headSnapshotId()) {
-      throw new FoldlakeException(
-          ErrorCode.SNAPSHOT_NOT_FOUND,
-          "table=%s snapshot_id=%d is after the latest snapshot_id=%d"
-              .formatted(table.tableName(), snapshotId, state.headSnapshotId()));
-    }
+    checkSnapshotPublished("snapshot_id", snapshotId, state.headSnapshotId());
     if (snapshotId < state.snapshotFloor()
         && !state.isSnapshotKept(snapshotId)
         && !openSnapshots.isSnapshotKept(state, snapshotId)) {
@@ -191,6 +186,15 @@ final class SnapshotResolver {
           ErrorCode.SNAPSHOT_EXPIRED,
           "table=%s snapshot_id=%d is before earliest_snapshot_id=%d"
               .formatted(table.tableName(), snapshotId, state.snapshotFloor()));
+    }
+  }
+
+  void checkSnapshotPublished(String parameterName, long snapshotId, long headSnapshotId) {
+    if (snapshotId > headSnapshotId) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "table=%s %s=%d is after the latest snapshot_id=%d"
+              .formatted(table.tableName(), parameterName, snapshotId, headSnapshotId));
     }
   }
 

@@ -131,6 +131,12 @@ public interface TableHandle {
   CompletableFuture<LookupResponse> lookUpRows(@Nullable Long snapshotId, RowBatch keyRows);
 
   /**
+   * As {@link #lookUpRows}, in any published snapshot from {@code minSnapshotId} on, which usually
+   * needs no read of the head. Fails with SNAPSHOT_NOT_FOUND if there is none.
+   */
+  CompletableFuture<LookupResponse> lookUpRecentRows(long minSnapshotId, RowBatch keyRows);
+
+  /**
    * Completes with the latest known snapshot id once that is after {@code snapshotId}, or fails
    * with TABLE_NOT_FOUND. Can be cancelled.
    */

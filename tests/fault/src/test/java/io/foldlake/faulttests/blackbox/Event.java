@@ -21,6 +21,11 @@ sealed interface Event {
     default @Nullable Long requestedSnapshotId() {
       return null;
     }
+
+    /** If set, any published snapshot from this one on is right. */
+    default @Nullable Long minSnapshotId() {
+      return null;
+    }
   }
 
   /** The first event of a history. */
@@ -50,6 +55,7 @@ sealed interface Event {
       long startMicros,
       long endMicros,
       @Nullable Long requestedSnapshotId,
+      @Nullable Long minSnapshotId,
       long snapshotId,
       long lookupSeed,
       Digest digest)

@@ -163,7 +163,9 @@ final class HistoryChecker {
       entry.setValue(maximum);
     }
     for (Event.Read read : selectEvents(Event.Read.class)) {
-      long seen = seenSnapshotIdByTime.lowerEntry(read.startMicros()).getValue();
+      long seen =
+          Objects.requireNonNullElse(
+              read.minSnapshotId(), seenSnapshotIdByTime.lowerEntry(read.startMicros()).getValue());
       Long requested = read.requestedSnapshotId();
       checkRule(
           requested == null ? read.snapshotId() >= seen : read.snapshotId() == requested,

@@ -55,6 +55,8 @@ class HistoryCheckerTest {
     SCANS_KEY_TWICE(Kind.WRONG_SCAN),
     LOOKS_UP_OLD_ROWS(Kind.WRONG_LOOKUP),
     SERVES_OLD_SNAPSHOT_AS_LATEST(Kind.STALE_READ),
+    IGNORES_MIN_SNAPSHOT(Kind.STALE_READ),
+    MISNAMES_RECENT_SNAPSHOT(Kind.WRONG_LOOKUP),
     EXPIRES_CONSUMER(Kind.WRONG_EXPIRY),
     EXPIRES_RETAINED_SNAPSHOT(Kind.WRONG_EXPIRY),
     OPENS_EXPIRED_POSITION(Kind.WRONG_EXPIRY),
@@ -328,7 +330,23 @@ class HistoryCheckerTest {
     }
     events.add(
         new Event.LookedUp(
-            ++timeMicros, ++timeMicros, snapshotId - 1L, snapshotId - 1L, snapshotId, lookup));
+            ++timeMicros,
+            ++timeMicros,
+            snapshotId - 1L,
+            null,
+            snapshotId - 1L,
+            snapshotId,
+            lookup));
+    // A later snapshot has been seen, which a lookup with a minimum need not read.
+    events.add(
+        new Event.LookedUp(
+            ++timeMicros,
+            ++timeMicros,
+            null,
+            snapshotId - (isActive(Defect.IGNORES_MIN_SNAPSHOT) ? 0L : 1L),
+            snapshotId - (isActive(Defect.MISNAMES_RECENT_SNAPSHOT) ? 0L : 1L),
+            snapshotId,
+            lookup));
 
     events.add(
         new Event.Described(

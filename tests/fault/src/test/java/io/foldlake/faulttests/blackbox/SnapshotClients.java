@@ -33,7 +33,11 @@ final class SnapshotClients {
   }
 
   void runRandomLookups() {
-    readRandomSnapshot(this::lookUpRows);
+    readRandomSnapshot(snapshotId -> lookUpRows(snapshotId, /* hasMinSnapshot= */ false));
+  }
+
+  void runRecentLookups() {
+    lookUpRows(null, /* hasMinSnapshot= */ true);
   }
 
   void scanRows(@Nullable Long requestedSnapshotId, int amountBound, boolean isProjected) {
@@ -87,7 +91,7 @@ final class SnapshotClients {
     return description;
   }
 
-  private void lookUpRows(@Nullable Long requestedSnapshotId) {
+  private void lookUpRows(@Nullable Long requestedSnapshotId, boolean hasMinSnapshot) {
     try (LookupSession session =
         requestedSnapshotId == null
             ? context.table.openLookupSession()
@@ -95,11 +99,16 @@ final class SnapshotClients {
       for (int count = 0; count < 10; count++) {
         ClientContext.sleepMillis(10);
         long lookupSeed = random.nextLong();
+        Long minSnapshotId =
+            hasMinSnapshot ? Long.valueOf(context.getAcknowledgedSnapshotId()) : null;
         long startMicros = history.getTimeMicros();
         try (VectorSchemaRoot keys =
                 ArrowRows.encodeKeys(
                     context.traffic.generateLookupKeys(lookupSeed), context.allocator);
-            LookupResult result = session.lookUpRows(keys)) {
+            LookupResult result =
+                session.lookUpRows(
+                    keys,
+                    minSnapshotId == null ? null : context.table.createPosition(minSnapshotId))) {
           ArrowRows rows = new ArrowRows(result.rows(), false);
           Digest digest = Digest.EMPTY;
           for (int row = 0; row < result.rows().getRowCount(); row++) {
@@ -114,6 +123,7 @@ final class SnapshotClients {
                   startMicros,
                   history.getTimeMicros(),
                   requestedSnapshotId,
+                  minSnapshotId,
                   result.snapshotId(),
                   lookupSeed,
                   digest));

@@ -154,6 +154,7 @@ final class Workload implements AutoCloseable {
     startLoop(SchemaClient.NAME, 700, new SchemaClient(context)::alterTable);
     startLoop("scan", 300, new SnapshotClients(context, "scan")::runRandomScan);
     startLoop("lookup", 0, new SnapshotClients(context, "lookup")::runRandomLookups);
+    startLoop("recent lookup", 0, new SnapshotClients(context, "recent lookup")::runRecentLookups);
     startLoop("describe", 50, new SnapshotClients(context, "describe")::describeTable);
     if (context.options.hasRestores) {
       startLoop("restore", 0, new RestoreClient(context)::restoreTable);

@@ -112,6 +112,8 @@ final class SimulatedReaders {
             (_, table) -> simulatedTable.lookUpRows(table, snapshotId, minimumSnapshotId, keys),
             snapshotId != null)
         .ifPresent(history.snapshotReads::add);
+    callTable((_, table) -> simulatedTable.lookUpRecentRows(table, minimumSnapshotId, keys), false)
+        .ifPresent(history.snapshotReads::add);
   }
 
   private void readChangelog(long afterSnapshotId) {

@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The table of a simulation, and the conversions between its batches and the history's records. */
@@ -146,10 +147,21 @@ final class SimulatedTable {
 
   History.SnapshotRead lookUpRows(
       TableHandle table, Long snapshotId, long minimumSnapshotId, List<Long> keys) {
+    return runLookup(keyRows -> table.lookUpRows(snapshotId, keyRows), minimumSnapshotId, keys);
+  }
+
+  History.SnapshotRead lookUpRecentRows(TableHandle table, long minSnapshotId, List<Long> keys) {
+    return runLookup(
+        keyRows -> table.lookUpRecentRows(minSnapshotId, keyRows), minSnapshotId, keys);
+  }
+
+  private History.SnapshotRead runLookup(
+      Function<RowBatch, CompletableFuture<TableHandle.LookupResponse>> lookup,
+      long minimumSnapshotId,
+      List<Long> keys) {
     RowBatchBuilder keyRows = new RowBatchBuilder(columns.subList(0, keyColumnCount));
     keys.forEach(key -> keyRows.addRow(encodeKey(key).toArray()));
-    TableHandle.LookupResponse response =
-        Futures.join(table.lookUpRows(snapshotId, keyRows.buildBatch()));
+    TableHandle.LookupResponse response = Futures.join(lookup.apply(keyRows.buildBatch()));
     Map<Long, String> rows = new LinkedHashMap<>();
     addRows(rows, response.schema(), response.result().rows());
     assertThat(Arrays.stream(response.result().requestIndexes()).mapToObj(keys::get).toList())
