@@ -228,7 +228,7 @@ test("stays short with 1,000 nodes and 100 tables", () =>
     await waitForText(page, "#summary", "999 of 1,000 up");
     assert.equal(await page.locator(".node-map > *").count(), 1000);
     assert.match(await page.locator("#nodes tbody tr").first().textContent(), /^n777 down/);
-    assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2500);
+    assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2000);
     await page.getByLabel("Filter tables").fill("TABLE_99");
     assert.deepEqual(await page.locator("#tables a").allTextContents(), ["table_99"]);
     await page.getByLabel("Filter tables").fill("");
@@ -379,7 +379,9 @@ test("reports an unknown table in the address instead of showing another", () =>
     assert.equal(await page.locator("#tables .selected").count(), 0);
     assert.equal(await page.locator(".detail-grid").isVisible(), false);
     await page.locator("#tables a", { hasText: "expiring" }).click();
-    await waitForText(page, "#detail", /committer n\d|idle/);
+    // A commit gives the table a committer, also if it has become idle.
+    await cluster.runCommand("import", "expiring", rowFile);
+    await waitForText(page, "#detail", /committer n\d/);
   }));
 
 test("shows long names whole in a narrow window", () =>

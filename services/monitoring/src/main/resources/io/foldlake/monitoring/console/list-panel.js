@@ -3,7 +3,7 @@ import { formatInteger } from "./format.js";
 import { updateContent } from "./update.js";
 import { getViewValue, setViewValue } from "./view-state.js";
 
-const INITIAL_ROW_COUNT = 8;
+const INITIAL_ROW_COUNT = 5;
 const ADDED_ROW_COUNT = 100;
 
 /**
