@@ -18,7 +18,7 @@ def read_examples(page, language):
     return "".join(examples)
 
 
-@pytest.mark.parametrize("page", ["using/python.md", "using/streaming.md"])
+@pytest.mark.parametrize("page", ["using/python.md", "using/streaming.md", "using/conditional-commits.md"])
 def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
     monkeypatch.setenv("FOLDLAKE_ENDPOINT", cluster.get_node(0)["endpoint"])
     source = read_examples(page, "python")

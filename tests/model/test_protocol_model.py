@@ -6,6 +6,7 @@ import pytest
 from protocol_model import (
     batched_put,
     compaction,
+    conditions,
     head_batches,
     hedging,
     orphans,
@@ -109,6 +110,14 @@ GUARDS_BY_VIOLATION: dict[str, list[Enum]] = {
         retention.Guard.CHANGELOG_HOLDS_FLUSHED_FILES,
         retention.Guard.CONSUMER_HOLDS_CHANGELOG_FLOOR,
     ],
+    "a conditional commit has the wrong outcome": [
+        conditions.Guard.EVERY_OWNER_VOTES,
+        conditions.Guard.VOTE_WAITS_FOR_EARLIER_ROUNDS,
+        conditions.Guard.CONDITIONAL_COMMITS_COME_FIRST,
+        conditions.Guard.SHARED_KEY_DEFERS_LATER_COMMIT,
+    ],
+    "a conflicting commit is applied later": [conditions.Guard.CONFLICT_IS_RECORDED],
+    "a commit gets the outcome of another base": [conditions.Guard.REPETITION_COMPARES_BASE],
 }
 
 

@@ -5,6 +5,7 @@ from foldlake.client import Client, connect
 from foldlake.errors import (
     BackpressureError,
     CommitUnknownError,
+    ConflictError,
     DataUnavailableError,
     FoldlakeError,
     InvalidArgumentError,
@@ -32,6 +33,7 @@ __all__ = [
     "Client",
     "CommitResult",
     "CommitUnknownError",
+    "ConflictError",
     "DataUnavailableError",
     "FoldlakeError",
     "FollowBatch",

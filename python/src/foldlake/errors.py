@@ -49,6 +49,12 @@ class SequenceError(FoldlakeError):
     """The code is SEQUENCE_GAP, SEQUENCE_REUSED or SEQUENCE_TOO_OLD. The request had no effect."""
 
 
+class ConflictError(FoldlakeError):
+    """A key of a conditional commit has changed since its base. No row was written; read the rows again."""
+
+    code = "CONFLICT"
+
+
 class BackpressureError(FoldlakeError):
     """Compaction, memory or disk space delayed the request until the retry timeout. It had no effect."""
 

@@ -17,6 +17,8 @@ class Mutation:
     # The attempts that have been sent completely and are not known to have been refused.
     sent_count: int = 0
     is_applied: bool = False
+    # Whether the request is a commit that has used its sequence without applying its rows.
+    is_conflict: bool = False
 
     def is_outcome_unknown(self) -> bool:
         return self.sent_count > 0 and not self.is_applied

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import datetime
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import pyarrow as pa
@@ -13,6 +14,7 @@ from pyarrow import flight
 from foldlake.changes import ChangeStream
 from foldlake.conversion import Rows, convert_keys, create_empty_table, flatten_encodings, split_batches
 from foldlake.errors import (
+    ConflictError,
     InvalidArgumentError,
     SchemaChangedError,
     SnapshotNotFoundError,
@@ -68,15 +70,18 @@ class Table:
             self.refresh_schema()
         return SnapshotId(reply["snapshot_id"], self.table_id)
 
-    def upsert_rows(self, rows: Rows) -> CommitResult:
-        """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes."""
-        writer = self._take_writer()
-        return self._return_writer(writer, writer.upsert_rows(rows))
+    def upsert_rows(self, rows: Rows, *, base_snapshot_id: int | str | None = None) -> CommitResult:
+        """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes.
 
-    def delete_rows(self, keys: Rows) -> CommitResult:
+        With `base_snapshot_id`, raise `ConflictError` if a key has another row than in that snapshot.
+        """
+        with self._borrow_writer() as writer:
+            return writer.upsert_rows(rows, base_snapshot_id=self._resolve_snapshot(base_snapshot_id, None))
+
+    def delete_rows(self, keys: Rows, *, base_snapshot_id: int | str | None = None) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
-        writer = self._take_writer()
-        return self._return_writer(writer, writer.delete_rows(keys))
+        with self._borrow_writer() as writer:
+            return writer.delete_rows(keys, base_snapshot_id=self._resolve_snapshot(base_snapshot_id, None))
 
     def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
         """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
@@ -330,18 +335,20 @@ class Table:
             snapshot_id, schema, key_schema, options["merge_rule"], options.get("version_column")
         )
 
-    def _take_writer(self) -> Writer:
+    @contextmanager
+    def _borrow_writer(self) -> Iterator[Writer]:
+        """Keep a writer after a success or a conflict. After other errors its sequence is unknown."""
         try:
             writer = self._idle_writers.pop()
         except IndexError:
-            return Writer(self._reference, self.schema_version)
+            writer = Writer(self._reference, self.schema_version)
         writer.schema_version = self.schema_version
-        return writer
-
-    def _return_writer(self, writer: Writer, result: CommitResult) -> CommitResult:
-        """Keep a writer after a success only: after an error its sequence may or may not be used."""
+        try:
+            yield writer
+        except ConflictError:
+            self._idle_writers.append(writer)
+            raise
         self._idle_writers.append(writer)
-        return result
 
     def _resolve_position(self, position: int | str | datetime.datetime) -> SnapshotId:
         if isinstance(position, datetime.datetime):

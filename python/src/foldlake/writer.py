@@ -21,10 +21,10 @@ from foldlake.conversion import (
     flatten_encodings,
     split_batches,
 )
-from foldlake.errors import FoldlakeError, InvalidArgumentError, SequenceError
-from foldlake.gateways import encode_request
+from foldlake.errors import ConflictError, FoldlakeError, InvalidArgumentError, SequenceError, parse_error
+from foldlake.gateways import CALL_ERRORS, encode_request
 from foldlake.mutation import Mutation
-from foldlake.positions import SnapshotId
+from foldlake.positions import SnapshotId, resolve_position
 from foldlake.reference import TableReference
 from foldlake.schema import SchemaVersion
 
@@ -45,6 +45,13 @@ class WriterDescription:
     sequence: int
     snapshot_id: int
     source_position: str | None
+
+
+@dataclass(frozen=True)
+class _Commit:
+    rows: pa.Table
+    source_position: str | None
+    base_snapshot_id: int | None
 
 
 @dataclass(frozen=True)
@@ -70,6 +77,9 @@ class Writer:
 
     A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
     caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
+
+    A commit with a `base_snapshot_id` raises `ConflictError` if one of its keys has another row than in that
+    snapshot. It then uses its sequence, but stores neither rows nor its source position.
     """
 
     def __init__(
@@ -92,13 +102,19 @@ class Writer:
         self._lock = threading.Lock()
         self._interrupted_commit: _InterruptedCommit | None = None
 
-    def upsert_rows(self, rows: Rows, *, source_position: str | None = None) -> CommitResult:
+    def upsert_rows(
+        self, rows: Rows, *, source_position: str | None = None, base_snapshot_id: int | str | None = None
+    ) -> CommitResult:
         """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
         if self.schema_version.merge_rule == "partial_update":
             check_same_columns(rows)
-        return self._commit_rows(convert_rows(rows, self.schema_version.schema), source_position)
+        return self._commit_rows(
+            convert_rows(rows, self.schema_version.schema), source_position, base_snapshot_id
+        )
 
-    def delete_rows(self, keys: Rows, *, source_position: str | None = None) -> CommitResult:
+    def delete_rows(
+        self, keys: Rows, *, source_position: str | None = None, base_snapshot_id: int | str | None = None
+    ) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
         version = self.schema_version
         if version.version_column is None:
@@ -106,15 +122,19 @@ class Writer:
         else:
             key_rows = convert_versioned_keys(keys, version.key_schema, version.version_column)
         return self._commit_rows(
-            key_rows.append_column("_op", pa.repeat("D", len(key_rows))), source_position
+            key_rows.append_column("_op", pa.repeat("D", len(key_rows))), source_position, base_snapshot_id
         )
 
     def commit_position(self, source_position: str | None) -> CommitResult:
         """Commit a source position without rows."""
         return self._commit_rows(create_empty_table(self.schema_version.key_schema), source_position)
 
-    def _commit_rows(self, rows: pa.Table, source_position: str | None) -> CommitResult:
-        rows = flatten_encodings(rows)
+    def _commit_rows(
+        self, rows: pa.Table, source_position: str | None, base_snapshot_id: int | str | None = None
+    ) -> CommitResult:
+        if base_snapshot_id is not None:
+            base_snapshot_id = resolve_position(base_snapshot_id, self._table.name, self._table.table_id, 0)
+        commit = _Commit(flatten_encodings(rows), source_position, base_snapshot_id)
         if self._process_id != os.getpid():
             # Equal commits of two processes with one writer id and sequence would be applied once.
             if not self._is_anonymous:
@@ -124,27 +144,27 @@ class Writer:
                 )
             self._renew_writer_id()
         with self._lock:
-            if result := self._repeat_interrupted_commit(rows, source_position):
+            if result := self._repeat_interrupted_commit(commit):
                 return result
             try:
-                return self._commit_next_sequence(rows, source_position)
+                return self._commit_next_sequence(commit)
             except SequenceError as error:
                 if not self._is_anonymous or error.code != "SEQUENCE_GAP":
                     raise
                 # The table has forgotten the writer id after `writer_retention`.
                 self._renew_writer_id()
-                return self._commit_next_sequence(rows, source_position)
+                return self._commit_next_sequence(commit)
 
-    def _repeat_interrupted_commit(self, rows: pa.Table, source_position: str | None) -> CommitResult | None:
+    def _repeat_interrupted_commit(self, commit: _Commit) -> CommitResult | None:
         """Return the result of a published, interrupted commit that has these rows and this position."""
         sequence = self.next_sequence - 1
-        if self._interrupted_commit != _InterruptedCommit(sequence, source_position):
+        if self._interrupted_commit != _InterruptedCommit(sequence, commit.source_position):
             return None
         try:
-            result = self._send_commit(rows, source_position, sequence, Mutation())
+            result = self._send_commit(commit, sequence, Mutation())
         except SequenceError:
             return None
-        if source_position is None:
+        if commit.source_position is None:
             raise InvalidArgumentError(
                 f"the rows equal those of the interrupted commit of writer_id={self.writer_id}, which is"
                 f" published with sequence={sequence} in snapshot_id={result.snapshot_id}; do not repeat it,"
@@ -153,17 +173,22 @@ class Writer:
         self._interrupted_commit = None
         return result
 
-    def _commit_next_sequence(self, rows: pa.Table, source_position: str | None) -> CommitResult:
-        sequence = self.next_sequence
+    def _commit_next_sequence(self, commit: _Commit) -> CommitResult:
+        sequence, source_position = self.next_sequence, commit.source_position
         mutation = Mutation()
         try:
-            result = self._send_commit(rows, source_position, sequence, mutation)
+            result = self._send_commit(commit, sequence, mutation)
             self.next_sequence, self.source_position = sequence + 1, source_position
             return result
+        except ConflictError:
+            self.next_sequence = sequence + 1
+            raise
         except FoldlakeError:
             raise
         except BaseException:
-            if mutation.is_applied:
+            if mutation.is_conflict:
+                self.next_sequence = sequence + 1
+            elif mutation.is_applied:
                 self.next_sequence, self.source_position = sequence + 1, source_position
                 self._interrupted_commit = _InterruptedCommit(sequence, source_position)
             raise
@@ -173,11 +198,16 @@ class Writer:
         self.next_sequence = 1
         self._process_id = os.getpid()
 
-    def _send_commit(
-        self, rows: pa.Table, source_position: str | None, sequence: int, mutation: Mutation
-    ) -> CommitResult:
+    def _send_commit(self, commit: _Commit, sequence: int, mutation: Mutation) -> CommitResult:
+        rows = commit.rows
         batches = split_batches(rows)
-        marker = encode_request({"commit": True, "source_position": source_position})
+        marker = encode_request(
+            {
+                "commit": True,
+                "source_position": commit.source_position,
+                "base_snapshot_id": commit.base_snapshot_id,
+            }
+        )
         # An abandoned attempt can outlive this call, so it must not read the writer's fields.
         command = self._table.encode_request(
             op="commit",
@@ -188,7 +218,7 @@ class Writer:
             schema_snapshot_id=self.schema_version.snapshot_id,
         )
 
-        def run_attempt(connection: flight.FlightClient) -> CommitResult:
+        def send_rows(connection: flight.FlightClient) -> CommitResult:
             writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
             with writer:
                 for batch in batches:
@@ -202,4 +232,17 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        return self._table.pool.run_mutation(run_attempt, mutation)
+        def run_attempt(connection: flight.FlightClient) -> CommitResult | ConflictError:
+            try:
+                return send_rows(connection)
+            except CALL_ERRORS as cause:
+                # Like a result, a conflict is also the outcome of all earlier attempts.
+                if not isinstance(error := parse_error(str(cause)), ConflictError):
+                    raise
+                mutation.is_conflict = True
+                return error
+
+        outcome = self._table.pool.run_mutation(run_attempt, mutation)
+        if isinstance(outcome, ConflictError):
+            raise outcome
+        return outcome

@@ -4,6 +4,7 @@ from typing import Any
 
 from .batched_put import BatchedPutModel
 from .compaction import CompactionModel
+from .conditions import ConditionsModel
 from .head_batches import HeadBatchesModel
 from .hedging import HedgingModel
 from .orphans import OrphansModel
@@ -23,4 +24,5 @@ MODELS: dict[str, type[Model[Any]]] = {
     "publication": PublicationModel,
     "compaction": CompactionModel,
     "retention": RetentionModel,
+    "conditions": ConditionsModel,
 }

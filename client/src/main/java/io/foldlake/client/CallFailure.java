@@ -18,15 +18,24 @@ import org.jspecify.annotations.Nullable;
 record CallFailure(@Nullable FoldlakeException error, String description) {
   private static final Pattern CODED_MESSAGE = Pattern.compile("([A-Z_]+): (.*)", Pattern.DOTALL);
 
-  static CallFailure parseStatus(String endpoint, Status status) {
-    String message = Objects.requireNonNullElse(status.getDescription(), "");
+  /** Returns the error of a message that starts with a known code. */
+  static @Nullable FoldlakeException parseError(String message) {
     Matcher matcher = CODED_MESSAGE.matcher(message);
     if (matcher.matches()) {
       for (ErrorCode code : ErrorCode.values()) {
         if (code.name().equals(matcher.group(1))) {
-          return new CallFailure(new FoldlakeException(code, matcher.group(2)), message);
+          return new FoldlakeException(code, matcher.group(2));
         }
       }
+    }
+    return null;
+  }
+
+  static CallFailure parseStatus(String endpoint, Status status) {
+    String message = Objects.requireNonNullElse(status.getDescription(), "");
+    FoldlakeException error = parseError(message);
+    if (error != null) {
+      return new CallFailure(error, message);
     }
     if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED
         && message.contains("exceeds maximum size")) {

@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -30,6 +31,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
 
     /**
      * Consumes a message, and returns the result of the oldest request if the message completes it.
+     * Throws {@link ReplyException}.
      */
     @Nullable R decodeReply(long sequence, byte[] message);
 
@@ -55,6 +57,15 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
 
     /** Returns whether a failed request also fails every future one. */
     boolean isFailureFinal();
+  }
+
+  /** A reply that fails its request and no other. */
+  static final class ReplyException extends FoldlakeException {
+    private static final long serialVersionUID = 1L;
+
+    ReplyException(FoldlakeException error) {
+      super(error.getCode(), error.getDetail());
+    }
   }
 
   private static final class Request<R> {
@@ -252,11 +263,16 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   @Override
   public void handleMessage(GatewayCall source, byte[] message) {
     Request<R> request;
-    R result;
+    R result = null;
+    ReplyException error = null;
     synchronized (this) {
-      result = source.equals(call) ? protocol.decodeReply(firstSequence, message) : null;
-      if (result == null) {
-        return;
+      try {
+        result = source.equals(call) ? protocol.decodeReply(firstSequence, message) : null;
+        if (result == null) {
+          return;
+        }
+      } catch (ReplyException e) {
+        error = e;
       }
       request = unanswered.removeFirst();
       unansweredBytes -= request.byteCount;
@@ -266,7 +282,9 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       followPreferredGateway(source.getGateway());
       notifyAll();
     }
-    if (!request.future.complete(result)) {
+    if (result == null) {
+      request.future.completeExceptionally(Objects.requireNonNull(error));
+    } else if (!request.future.complete(result)) {
       protocol.discardResult(result);
     }
   }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit that fails with COMMIT_UNKNOWN may or may not take effect; any other code means that
  * it has none. A failure also fails every later commit of this instance, except a refusal thrown by
- * {@link #commitRows} when nothing else was in flight.
+ * {@link #commitRows} when nothing else was in flight, and CONFLICT.
  *
  * <p>Thread-safe. Callbacks of the futures must not wait for the writer.
  */
@@ -86,7 +87,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Commits the rows atomically and waits until they are published. */
   public CommitResult commitRows(VectorSchemaRoot rows) {
-    return runCommit(() -> submitCommit(List.of(rows), null, true));
+    return runCommit(() -> submitCommit(List.of(rows), COMMIT_MARKER, true));
   }
 
   /**
@@ -94,7 +95,7 @@ public final class TableWriter implements AutoCloseable {
    * how far the caller has read its input. All later commits of the writer id need one too.
    */
   public CommitResult commitRows(VectorSchemaRoot rows, String sourcePosition) {
-    return runCommit(() -> submitCommit(List.of(rows), sourcePosition, true));
+    return runCommit(() -> submitCommit(List.of(rows), encodeMarker(sourcePosition), true));
   }
 
   /** Commits a source position without rows. */
@@ -105,12 +106,12 @@ public final class TableWriter implements AutoCloseable {
 
   /** Starts an atomic commit. Blocks while 64 commits or 64 MiB are in flight. */
   public CompletableFuture<CommitResult> commitRowsAsync(VectorSchemaRoot rows) {
-    return submitCommit(List.of(rows), null, false);
+    return submitCommit(List.of(rows), COMMIT_MARKER, false);
   }
 
   public CompletableFuture<CommitResult> commitRowsAsync(
       VectorSchemaRoot rows, String sourcePosition) {
-    return submitCommit(List.of(rows), sourcePosition, false);
+    return submitCommit(List.of(rows), encodeMarker(sourcePosition), false);
   }
 
   /**
@@ -118,12 +119,30 @@ public final class TableWriter implements AutoCloseable {
    * root.
    */
   public CompletableFuture<CommitResult> commitBatchesAsync(Iterable<VectorSchemaRoot> batches) {
-    return submitCommit(batches, null, false);
+    return submitCommit(batches, COMMIT_MARKER, false);
   }
 
   public CompletableFuture<CommitResult> commitBatchesAsync(
       Iterable<VectorSchemaRoot> batches, String sourcePosition) {
-    return submitCommit(batches, sourcePosition, false);
+    return submitCommit(batches, encodeMarker(sourcePosition), false);
+  }
+
+  /**
+   * Commits the rows only if each of their keys has the same row, or none, as in {@code
+   * baseSnapshotId}. Otherwise it throws CONFLICT, and the writer stays usable.
+   */
+  public CommitResult commitRowsIfUnchanged(VectorSchemaRoot rows, long baseSnapshotId) {
+    return runCommit(
+        () -> submitCommit(List.of(rows), encodeCondition(baseSnapshotId, null), true));
+  }
+
+  /**
+   * Starts a conditional commit. Only its future reports a CONFLICT, after which later commits
+   * continue, and {@code sourcePosition} is not stored.
+   */
+  public CompletableFuture<CommitResult> commitBatchesIfUnchangedAsync(
+      Iterable<VectorSchemaRoot> batches, long baseSnapshotId, @Nullable String sourcePosition) {
+    return submitCommit(batches, encodeCondition(baseSnapshotId, sourcePosition), false);
   }
 
   /** Waits for the commits started so far, and throws the error of the first that failed. */
@@ -165,8 +184,13 @@ public final class TableWriter implements AutoCloseable {
         : Json.encodeObject("commit", true, "source_position", sourcePosition);
   }
 
+  private static byte[] encodeCondition(long baseSnapshotId, @Nullable String sourcePosition) {
+    return Json.encodeObject(
+        "commit", true, "base_snapshot_id", baseSnapshotId, "source_position", sourcePosition);
+  }
+
   private CompletableFuture<CommitResult> submitCommit(
-      Iterable<VectorSchemaRoot> batches, @Nullable String sourcePosition, boolean isSynchronous) {
+      Iterable<VectorSchemaRoot> batches, byte[] marker, boolean isSynchronous) {
     List<byte[]> messages = new ArrayList<>();
     Schema schema = null;
     for (VectorSchemaRoot rows : batches) {
@@ -186,9 +210,7 @@ public final class TableWriter implements AutoCloseable {
       throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "batches=[] must not be empty");
     }
     int lastIndex = messages.size() - 1;
-    messages.set(
-        lastIndex,
-        MessageEncoder.addMetadata(messages.get(lastIndex), encodeMarker(sourcePosition)));
+    messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), marker));
     return pipeline.submitRequest(schema, messages, isSynchronous);
   }
 
@@ -257,6 +279,10 @@ public final class TableWriter implements AutoCloseable {
       if (reply.path("sequence").asLong() != sequence) {
         throw new IllegalStateException(
             "Expected the reply to sequence=" + sequence + ", got reply=" + reply);
+      }
+      if (reply.has("error")) {
+        throw new RequestPipeline.ReplyException(
+            Objects.requireNonNull(CallFailure.parseError(reply.required("error").asText())));
       }
       if (reply.has("commit_gateways")) {
         List<String> nodeIds = Json.convertList(reply.required("commit_gateways"), String.class);

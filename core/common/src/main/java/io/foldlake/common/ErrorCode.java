@@ -17,7 +17,8 @@ public enum ErrorCode {
   DATA_UNAVAILABLE,
   UNAUTHENTICATED,
   PERMISSION_DENIED,
-  SCHEMA_CHANGED;
+  SCHEMA_CHANGED,
+  CONFLICT;
 
   /** Returns whether the same request can succeed later. */
   public boolean isRetryable() {

@@ -9,6 +9,8 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.store.ObjectStore;
 import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
+import io.foldlake.table.condition.ChunkVoter;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
@@ -41,6 +43,7 @@ import io.foldlake.table.read.KeyFailureException;
 import io.foldlake.table.read.PointLookup;
 import io.foldlake.table.read.Tombstones;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -234,6 +237,26 @@ public final class TableEngine {
         new BucketAssembler(objects.scheduler(), positionStore, base.buckets(), base.epoch())
             .assembleBuckets(List.of(output), List.of()),
         output.changelogFiles());
+  }
+
+  /**
+   * Compares the keys of one chunk of conditional commits in {@code base} and in their own bases.
+   */
+  public Vote voteOnChunk(
+      PrepareBase base, List<CommitRows> rows, ChunkVoter.BaseStates baseStates) {
+    if (rows.isEmpty()) {
+      return Vote.EMPTY;
+    }
+    TableDefinition definition = internDefinition(base.definition());
+    List<RowBatch> keyRows =
+        rows.stream()
+            .map(batch -> batch.changes().rows().selectColumns(definition.schema().keyIndexes()))
+            .toList();
+    int[] commitIndexes =
+        rows.stream().flatMapToInt(batch -> Arrays.stream(batch.commitIndexes())).toArray();
+    return new ChunkVoter(
+            sliceStore, definition, RowBatch.concatenateBatches(keyRows), commitIndexes)
+        .computeVote(base.buckets(), baseStates);
   }
 
   private static SortedChanges sortChanges(TableDefinition definition, List<CommitRows> rows) {

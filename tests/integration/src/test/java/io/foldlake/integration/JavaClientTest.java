@@ -75,6 +75,28 @@ class JavaClientTest extends RunningClusterTest {
   }
 
   @Test
+  void failsOnlyTheConflictingCommitOfAWriter() {
+    Table table = CounterTable.createTable(client, "conditional", Map.of());
+    try (TableWriter writer = table.openWriter();
+        VectorSchemaRoot first = CounterTable.createChanges(List.of(List.of(1L, 1L, "U")), client);
+        VectorSchemaRoot second =
+            CounterTable.createChanges(
+                List.of(List.of(1L, 2L, "U"), List.of(3L, 2L, "U")), client);
+        VectorSchemaRoot third =
+            CounterTable.createChanges(List.of(List.of(2L, 3L, "U")), client)) {
+      writer.commitRowsIfUnchanged(first, 0);
+      assertErrorCode(ErrorCode.CONFLICT, () -> writer.commitRowsIfUnchanged(second, 0));
+      var conflicting = writer.commitBatchesIfUnchangedAsync(List.of(second), 0, null);
+      var later = writer.commitBatchesIfUnchangedAsync(List.of(third), 0, "end");
+
+      assertThat(later.join().sequence()).isEqualTo(4);
+      assertThatThrownBy(conflicting::join).cause().hasMessageStartingWith("CONFLICT: ");
+      assertThat(table.describeWriter(writer.getWriterId()).sourcePosition()).isEqualTo("end");
+    }
+    assertThat(CounterTable.foldChanges(table)).isEqualTo(Map.of(1L, 1L, 2L, 3L));
+  }
+
+  @Test
   void readsEverySnapshotAsScanLookupAndChangelog() {
     Table table = CounterTable.createTable(client, "history", Map.of());
     Random random = new Random(1);

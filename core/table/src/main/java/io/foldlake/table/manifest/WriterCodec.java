@@ -30,6 +30,11 @@ final class WriterCodec {
           output.writeVarint(restore.upsertCount());
           output.writeVarint(restore.deleteCount());
         });
+    WriterCommit.Condition condition = commit.condition();
+    output.writeVarint(condition == null ? 0 : condition.baseSnapshotId() + 1);
+    if (condition != null) {
+      output.writeVarint(condition.isConflict() ? 1 : 0);
+    }
   }
 
   static WriterCommit readDetails(
@@ -44,7 +49,15 @@ final class WriterCodec {
         input.readOptionalString(),
         isVersion1 ? 0 : input.readVarint(),
         isVersion1 ? null : readChecksums(input),
-        input.getVersion() < 3 ? null : readRestore(input));
+        input.getVersion() < 3 ? null : readRestore(input),
+        input.getVersion() < 4 ? null : readCondition(input));
+  }
+
+  private static WriterCommit.@Nullable Condition readCondition(MetadataInput input) {
+    long baseSnapshotId = input.readVarint() - 1;
+    return baseSnapshotId < 0
+        ? null
+        : new WriterCommit.Condition(baseSnapshotId, input.readInt() == 1);
   }
 
   private static @Nullable RestoreSummary readRestore(MetadataInput input) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param writerEpoch the snapshot id of the writer's last takeover up to this commit, or 0
  * @param columnChecksums null for a takeover, an alteration, and a commit of format version 1
  * @param restore null except for a restore of format version 3 or later
+ * @param condition null except for a conditional commit
  */
 public record WriterCommit(
     String writerId,
@@ -19,7 +20,16 @@ public record WriterCommit(
     @Nullable String sourcePosition,
     long writerEpoch,
     @Nullable ColumnChecksums columnChecksums,
-    @Nullable RestoreSummary restore) {
+    @Nullable RestoreSummary restore,
+    @Nullable Condition condition) {
+  /** The base of a conditional commit, and its outcome. */
+  public record Condition(long baseSnapshotId, boolean isConflict) {}
+
+  /** Returns whether the commit has used its sequence without applying its rows. */
+  public boolean isConflict() {
+    return condition != null && condition.isConflict();
+  }
+
   /** Returns whether this is the commit without rows by which an instance took over the writer. */
   public boolean isTakeover() {
     return writerEpoch == snapshotId;

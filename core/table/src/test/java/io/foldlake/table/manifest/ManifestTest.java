@@ -25,7 +25,7 @@ class ManifestTest {
     assertThat(manifest.writerCommits())
         .containsExactly(
             new WriterCommit(
-                "restore", 1, 11, 9, 0, null, 0, null, new RestoreSummary(0, 8, 300, 2)),
-            new WriterCommit("loader", 5, 12, 9, 1, "line 5", 3, null, null));
+                "restore", 1, 11, 9, 0, null, 0, null, new RestoreSummary(0, 8, 300, 2), null),
+            new WriterCommit("loader", 5, 12, 9, 1, "line 5", 3, null, null, null));
   }
 }

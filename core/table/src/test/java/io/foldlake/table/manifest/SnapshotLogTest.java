@@ -145,7 +145,7 @@ class SnapshotLogTest {
       List<WriterCommit> commits = new ArrayList<>();
       for (int index = 0; index < writersPerSnapshot; index++) {
         commits.add(
-            new WriterCommit(index + "-writer-" + id, 1, id, id, index, null, 0, null, null));
+            new WriterCommit(index + "-writer-" + id, 1, id, id, index, null, 0, null, null, null));
       }
       large.head =
           large
@@ -163,7 +163,7 @@ class SnapshotLogTest {
     large.restartCommitter();
     int operationCount = large.store.operationCount;
     assertThat(large.head.getWriterCommits("3-writer-7"))
-        .containsExactly(new WriterCommit("3-writer-7", 1, 7, 7, 3, null, 0, null, null));
+        .containsExactly(new WriterCommit("3-writer-7", 1, 7, 7, 3, null, 0, null, null, null));
     assertThat(large.log.getTimestampMillis(large.head, 7))
         .isEqualTo(TableModel.CREATED_AT_MILLIS + 7);
     assertThat(large.store.operationCount - operationCount).isLessThanOrEqualTo(10);

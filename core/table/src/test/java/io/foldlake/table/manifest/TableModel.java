@@ -220,6 +220,9 @@ final class TableModel {
                       random.nextInt(3), Map.of(1, random.nextLong())),
               lastSequence % 4 == 0
                   ? new RestoreSummary(0, head.getSnapshotId(), lastSequence, commits.size())
+                  : null,
+              lastSequence % 3 == 0
+                  ? new WriterCommit.Condition(head.getSnapshotId(), lastSequence % 2 == 0)
                   : null));
     }
     return commits;

@@ -37,6 +37,7 @@ final class ErrorStatuses {
           case TABLE_NOT_FOUND, SNAPSHOT_EXPIRED, SNAPSHOT_NOT_FOUND -> Status.NOT_FOUND;
           case TABLE_EXISTS -> Status.ALREADY_EXISTS;
           case BACKPRESSURE, TEMPORARILY_REFUSED, DATA_UNAVAILABLE -> Status.UNAVAILABLE;
+          case CONFLICT -> Status.ABORTED;
           case COMMIT_UNKNOWN -> Status.UNKNOWN;
           case SCHEMA_CHANGED -> Status.FAILED_PRECONDITION;
           case UNAUTHENTICATED -> Status.UNAUTHENTICATED;

@@ -14,6 +14,7 @@ import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.gateway.filter.ColumnBinding;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitConflictException;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.apache.arrow.flight.impl.Flight;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Serves {@code commit} and {@code commit_stream}.
  *
  * <p>Invariant: an error that ends the call is true of the first unanswered commit. So the failure
- * of a later commit waits for the earlier replies, and no commit is submitted after a failure.
+ * of a later commit waits for the earlier replies, and no commit is submitted after a failure. In a
+ * stream, a conflict is a reply and no failure.
  */
 public final class CommitReceiver implements CallListener {
   private static final int MAX_IN_FLIGHT_COUNT = 64;
@@ -45,6 +48,7 @@ public final class CommitReceiver implements CallListener {
 
   private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
   private static final int COPY_OVERHEAD_BYTES = 256;
+  private static final String BASE_SNAPSHOT_ID = "base_snapshot_id";
 
   /**
    * A call with columns that the table no longer has can repeat the commits up to {@code
@@ -59,6 +63,10 @@ public final class CommitReceiver implements CallListener {
   private final String tableName;
   private final @Nullable String writerId;
   private final @Nullable Long writerEpoch;
+
+  /** The base of the commits whose own metadata has none. */
+  private final @Nullable Long defaultBaseSnapshotId;
+
   private RowDecoder decoder;
   private CommitBuilder builder;
 
@@ -77,6 +85,7 @@ public final class CommitReceiver implements CallListener {
   private volatile boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
   private @Nullable String sourcePosition;
+  private @Nullable Long baseSnapshotId;
 
   // Guarded by this.
   private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
@@ -88,7 +97,13 @@ public final class CommitReceiver implements CallListener {
   public CommitReceiver(
       GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
     request.allowFields(
-        "writer_id", "sequence", "writer_epoch", "ordered", ColumnBinding.SCHEMA_SNAPSHOT_ID);
+        "writer_id",
+        "sequence",
+        "writer_epoch",
+        "ordered",
+        BASE_SNAPSHOT_ID,
+        ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    this.defaultBaseSnapshotId = findBaseSnapshotId(request);
     this.writerId = request.findName("writer_id");
     this.writerEpoch = request.findLong("writer_epoch", 0, Long.MAX_VALUE);
     Long firstSequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
@@ -113,6 +128,10 @@ public final class CommitReceiver implements CallListener {
     if (isStream) {
       call.allowInlineEvents(MAX_INLINE_BYTES);
     }
+  }
+
+  private static @Nullable Long findBaseSnapshotId(JsonRequest request) {
+    return request.findLong(BASE_SNAPSHOT_ID, 0, Long.MAX_VALUE - 1);
   }
 
   private RowDecoder createDecoder(TableDefinition definition) {
@@ -300,16 +319,20 @@ public final class CommitReceiver implements CallListener {
   private boolean requestsCommit(byte[] metadata) {
     if (!Arrays.equals(metadata, lastCommitMetadata)) {
       JsonRequest marker =
-          JsonRequest.parseRequest(metadata).allowFields("commit", "source_position");
+          JsonRequest.parseRequest(metadata)
+              .allowFields("commit", "source_position", BASE_SNAPSHOT_ID);
+      Long markerBaseId = findBaseSnapshotId(marker);
       String position = marker.findString("source_position");
       if (!marker.getFlag("commit")) {
-        if (position != null) {
+        if (position != null || markerBaseId != null) {
           throw FoldlakeException.invalidArgument(
-              "source_position needs \"commit\": true in the same metadata");
+              "%s needs \"commit\": true in the same metadata",
+              position != null ? "source_position" : BASE_SNAPSHOT_ID);
         }
         return false;
       }
       sourcePosition = position;
+      baseSnapshotId = markerBaseId == null ? defaultBaseSnapshotId : markerBaseId;
       lastCommitMetadata = metadata;
     }
     return true;
@@ -331,6 +354,9 @@ public final class CommitReceiver implements CallListener {
   private void submitCommit(CommitBuilder commit) {
     if (sourcePosition != null) {
       commit.setSourcePosition(sourcePosition);
+    }
+    if (baseSnapshotId != null) {
+      commit.setBaseSnapshot(baseSnapshotId);
     }
     // The placeholder is queued first, so that an abort sees the commit before it can take effect.
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
@@ -372,7 +398,7 @@ public final class CommitReceiver implements CallListener {
     while (!unanswered.isEmpty() && unanswered.getFirst().isDone()) {
       CompletableFuture<CommitResult> result = unanswered.removeFirst();
       try {
-        call.sendProtobuf(encodeReply(result.join()));
+        call.sendProtobuf(encodeOutcome(result));
       } catch (RuntimeException e) {
         isInputEnded = true;
         call.failCall(e);
@@ -396,6 +422,19 @@ public final class CommitReceiver implements CallListener {
     reportedGateways = gateways;
     return ",\"commit_gateways\":"
         + new String(JsonRequest.encodeJson(gateways), StandardCharsets.UTF_8);
+  }
+
+  private Flight.PutResult encodeOutcome(CompletableFuture<CommitResult> outcome) {
+    try {
+      return encodeReply(Futures.join(outcome));
+    } catch (CommitConflictException e) {
+      if (!isStream) {
+        throw e;
+      }
+      byte[] json =
+          JsonRequest.encodeJson(Map.of("sequence", nextReplySequence++, "error", e.getMessage()));
+      return Flight.PutResult.newBuilder().setAppMetadata(ByteString.copyFrom(json)).build();
+    }
   }
 
   private Flight.PutResult encodeReply(CommitResult result) {

@@ -7,10 +7,12 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitConflictException;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
@@ -34,6 +36,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   private @Nullable Long writerEpoch;
   private @Nullable String tableName;
   private boolean isUnordered;
+  private CommitterProtocol.@Nullable CommitCondition condition;
   private AtomicBoolean hasStreamFailed = new AtomicBoolean();
   private boolean isFinished;
 
@@ -98,6 +101,24 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   @Override
+  public void setBaseSnapshot(long baseSnapshotId) {
+    checkNotFinished();
+    if (baseSnapshotId < 0) {
+      throw FoldlakeException.invalidArgument("base_snapshot_id=%d is negative", baseSnapshotId);
+    }
+    condition = new CommitterProtocol.CommitCondition(baseSnapshotId, 0);
+  }
+
+  @Override
+  public void holdWritersOnConflict(Duration holdTime) {
+    if (condition == null || writerId == null) {
+      throw new IllegalStateException("a hold needs a base snapshot and a writer id");
+    }
+    condition =
+        new CommitterProtocol.CommitCondition(condition.baseSnapshotId(), holdTime.toMillis());
+  }
+
+  @Override
   public void setSourcePosition(String sourcePosition) {
     checkNotFinished();
     if (writerId == null) {
@@ -135,7 +156,7 @@ final class StagingCommitBuilder implements CommitBuilder {
             writerId,
             sequence,
             writerEpoch,
-            new CommitterProtocol.CommitOrigin(tableName, previousStageId, isUnordered),
+            new CommitterProtocol.CommitOrigin(tableName, previousStageId, isUnordered, condition),
             sourcePosition);
     return descriptor;
   }
@@ -149,7 +170,7 @@ final class StagingCommitBuilder implements CommitBuilder {
                 writerId,
                 sequence,
                 null,
-                new CommitterProtocol.CommitOrigin(requiredName, null, false),
+                new CommitterProtocol.CommitOrigin(requiredName, null, false, null),
                 null)
             .withAlteration(alteration));
   }
@@ -163,7 +184,7 @@ final class StagingCommitBuilder implements CommitBuilder {
                 writerId,
                 sequence,
                 expectedEpoch,
-                new CommitterProtocol.CommitOrigin(requiredName, null, false),
+                new CommitterProtocol.CommitOrigin(requiredName, null, false, null),
                 sourcePosition)
             .withTakeover(isImport));
   }
@@ -178,7 +199,25 @@ final class StagingCommitBuilder implements CommitBuilder {
         .submitCommit(
             new SubmittedCommit(
                 staged, sealed, target.scheduler().getNanoTime(), outcome, hasStreamFailed));
-    return outcome;
+    return condition == null ? outcome : outcome.thenApply(this::checkConflict);
+  }
+
+  private CommitResult checkConflict(CommitResult result) {
+    Vote.ChangedKeys conflict = result.conflict();
+    if (conflict == null) {
+      return result;
+    }
+    long comparedSnapshotId = result.snapshotId() - 1;
+    throw new CommitConflictException(
+        "%s%s of the commit have other rows in snapshot_id=%d than in base_snapshot_id=%d; read them again%s"
+            .formatted(
+                tableName == null ? "" : "table=" + tableName + ": ",
+                result.isDuplicate() ? "keys" : "key_count=" + conflict.keyCount() + " keys",
+                comparedSnapshotId,
+                requireNonNull(condition).baseSnapshotId(),
+                writerId == null ? "" : ", and continue with sequence=" + (sequence + 1)),
+        comparedSnapshotId,
+        conflict.keyRows());
   }
 
   private void measureCommit(CompletableFuture<CommitResult> outcome, long rowCount) {
@@ -188,7 +227,7 @@ final class StagingCommitBuilder implements CommitBuilder {
             target
                 .counters()
                 .recordCommit(
-                    result.isDuplicate() ? 0 : rowCount,
+                    result.isDuplicate() || result.conflict() != null ? 0 : rowCount,
                     target.scheduler().getNanoTime() - startNanos));
   }
 

@@ -5,6 +5,7 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.WriteMode;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,18 @@ public interface CommitBuilder extends AutoCloseable {
    * epoch, it then cannot follow a takeover, since it can be from the former instance.
    */
   void markUnordered();
+
+  /**
+   * Makes this commit fail with {@link CommitConflictException} if a key that it writes has another
+   * row than in {@code baseSnapshotId}. The following commits of its stream continue.
+   */
+  void setBaseSnapshot(long baseSnapshotId);
+
+  /**
+   * After a conflict, makes other commits with rows wait for this writer's next commit, for at most
+   * {@code holdTime}. Follows {@link #setBaseSnapshot}, and needs a writer id.
+   */
+  void holdWritersOnConflict(Duration holdTime);
 
   /** Sets the text that is stored atomically with the rows. Throws INVALID_ARGUMENT. */
   void setSourcePosition(String sourcePosition);

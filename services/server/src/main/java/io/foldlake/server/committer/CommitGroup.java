@@ -2,9 +2,11 @@ package io.foldlake.server.committer;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
@@ -21,12 +23,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The commits that one attempt applies to a base snapshot, chosen from the pending ones by writer
  * sequence and admission. Commits that are neither chosen nor answered stay pending. Those of
  * earlier rounds in flight count as chosen first, and {@code base} is the published head.
+ *
+ * <p>Conditional commits come first, so that the owners' vote on them needs no other commit.
  */
 final class CommitGroup {
 
@@ -37,9 +42,13 @@ final class CommitGroup {
   private final String tableName;
   private final Snapshot base;
   private final Limits limits;
-  private final List<PendingCommit> commits;
+  private List<PendingCommit> commits;
   private final boolean areAlterationsBlocked;
   private final SortedMap<String, List<PendingCommit>> commitsByGateway = new TreeMap<>();
+
+  /** In the order of their arrival, which decides between two that write the same key. */
+  private final List<PendingCommit> conditionalCommits = new ArrayList<>();
+
   private final Map<String, PendingCommit> lastCommitByWriter = new HashMap<>();
   private final Map<String, Optional<WriterCommit>> baseCommitByWriter = new HashMap<>();
   private final Set<String> deferredWriters = new HashSet<>();
@@ -73,7 +82,8 @@ final class CommitGroup {
       boolean hasDiskSpace,
       long maxSizeBytes,
       long largeCommitBytes,
-      RestoreGate restoreGate,
+      RetryGate retryGate,
+      TableState state,
       long renameCount,
       long nowNanos) {}
 
@@ -101,10 +111,58 @@ final class CommitGroup {
         sequenceCommit(commit, writerId);
       }
     }
-    commits = commitsByGateway.values().stream().flatMap(List::stream).toList();
+    commits =
+        Stream.concat(
+                conditionalCommits.stream()
+                    .sorted(Comparator.comparing(PendingCommit::getGatewayNodeId)),
+                commitsByGateway.values().stream().flatMap(List::stream))
+            .toList();
   }
 
-  /** Returns the commits in commit order; those of one gateway are consecutive. */
+  /** Returns the first commits, on which the owners vote. */
+  List<PendingCommit> getConditionalCommits() {
+    return commits.stream().takeWhile(PendingCommit::isConditional).toList();
+  }
+
+  /**
+   * Marks the conflicts. A commit that shares a key with an earlier one that is applied has no
+   * valid vote, so it and its writer's later commits are left to the next group.
+   */
+  void applyVote(Vote vote) {
+    Map<PendingCommit, List<Integer>> overlapsByCommit = new HashMap<>();
+    for (int overlap = 0; overlap < vote.overlaps().size(); overlap++) {
+      for (int commitIndex : vote.overlaps().get(overlap)) {
+        overlapsByCommit
+            .computeIfAbsent(commits.get(commitIndex), _ -> new ArrayList<>())
+            .add(overlap);
+      }
+    }
+    vote.changedKeys().forEach((commitIndex, keys) -> commits.get(commitIndex).setConflict(keys));
+    BitSet writtenOverlaps = new BitSet();
+    Set<PendingCommit> removedCommits = new HashSet<>();
+    Set<String> removedWriters = new HashSet<>();
+    for (PendingCommit commit :
+        Stream.concat(conditionalCommits.stream(), commits.stream().skip(conditionalCommits.size()))
+            .toList()) {
+      String writerId = commit.getDescriptor().writerId();
+      List<Integer> overlaps = overlapsByCommit.getOrDefault(commit, List.of());
+      if (removedWriters.contains(writerId) || overlaps.stream().anyMatch(writtenOverlaps::get)) {
+        removedCommits.add(commit);
+        commit.setInRound(false);
+        hasBacklog = true;
+        if (writerId != null) {
+          removedWriters.add(writerId);
+        }
+      } else if (commit.findConflict() == null) {
+        overlaps.forEach(writtenOverlaps::set);
+      }
+    }
+    commits = commits.stream().filter(commit -> !removedCommits.contains(commit)).toList();
+    buckets.clear();
+    commits.forEach(commit -> buckets.or(commit.getBuckets()));
+  }
+
+  /** Returns the commits in commit order: the conditional ones by gateway, then the others. */
   List<PendingCommit> getCommits() {
     return commits;
   }
@@ -114,14 +172,24 @@ final class CommitGroup {
 
     List<WriterCommit> writerCommits = new ArrayList<>();
 
+    Map<String, WriterCommit> lastConditionalByWriter = new HashMap<>();
     for (int index = 0; index < commits.size(); index++) {
-      CommitterProtocol.CommitDescriptor commit = commits.get(index).getDescriptor();
+      PendingCommit pending = commits.get(index);
+      CommitterProtocol.CommitDescriptor commit = pending.getDescriptor();
       String writerId = commit.writerId();
       if (writerId != null) {
         Optional<WriterCommit> last = findBaseCommit(writerId);
         boolean isTakeover = commit.isTakeover();
         // The takeover of an unknown writer has its own sequence and position, as in an import.
         boolean continuesHistory = isTakeover && last.isPresent();
+        boolean isConflict = pending.findConflict() != null;
+        String sourcePosition =
+            continuesHistory || isConflict
+                ? Optional.ofNullable(lastConditionalByWriter.get(writerId))
+                    .or(() -> last)
+                    .map(WriterCommit::sourcePosition)
+                    .orElse(null)
+                : commit.sourcePosition();
         writerCommits.add(
             new WriterCommit(
                 writerId,
@@ -129,10 +197,16 @@ final class CommitGroup {
                 commit.contentHash(),
                 snapshotId,
                 index,
-                continuesHistory ? last.orElseThrow().sourcePosition() : commit.sourcePosition(),
+                sourcePosition,
                 isTakeover ? snapshotId : getBaseEpoch(writerId),
                 commit.columnChecksums(),
-                commit.restoreSummary()));
+                commit.restoreSummary(),
+                pending.isConditional()
+                    ? new WriterCommit.Condition(pending.getBaseSnapshotId(), isConflict)
+                    : null));
+        if (pending.isConditional()) {
+          lastConditionalByWriter.put(writerId, writerCommits.getLast());
+        }
       }
     }
     return writerCommits;
@@ -333,15 +407,17 @@ final class CommitGroup {
               .formatted(tableName));
       return false;
     }
+    if (commit.isConditional() && !admitCondition(commit)) {
+      return false;
+    }
     CommitterProtocol.RestoreCondition restore = commit.getDescriptor().restore();
     if (restore != null) {
       commit.isolateCommit();
-      if (!limits.restoreGate().checkRestore(tableName, commit, restore, limits.nowNanos())) {
+      if (!limits.retryGate().checkRestore(tableName, commit, restore, limits.nowNanos())) {
         return false;
       }
-    } else if (limits.restoreGate().isHolding() && commit.getDescriptor().sizeBytes() > 0) {
-      limits.restoreGate().recordDelay(limits.nowNanos());
-      delayCommit(commit, "a restore is in progress");
+    } else if (limits.retryGate().delayIfHeld(commit, limits.nowNanos())) {
+      delayCommit(commit, limits.retryGate().describeHold());
       return false;
     }
     if (!limits.hasDiskSpace()) {
@@ -372,6 +448,14 @@ final class CommitGroup {
               + base.getDefinition().options().maxSortedRuns());
       return false;
     }
+    if (limits.retryGate().defersCommit(commit)) {
+      hasBacklog = true;
+      return false;
+    }
+    if (commit.getHoldTime().isPositive()) {
+      // No rows may change between its vote and its repetition.
+      commit.isolateCommit();
+    }
     isClosed |= commit.isIsolated();
     // Commits of other keys go into other chunks, so they can follow a key that fills one.
     hasFullKey |=
@@ -386,7 +470,13 @@ final class CommitGroup {
       hasBacklog = true;
       return false;
     }
-    commitsByGateway.computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>()).add(commit);
+    if (commit.isConditional()) {
+      conditionalCommits.add(commit);
+    } else {
+      commitsByGateway
+          .computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>())
+          .add(commit);
+    }
     buckets.or(commit.getBuckets());
     sizeBytes += commit.getDescriptor().sizeBytes();
     boolean canLackSamples =
@@ -399,6 +489,40 @@ final class CommitGroup {
     }
     commitCount++;
     return true;
+  }
+
+  private boolean admitCondition(PendingCommit commit) {
+    // The vote of an earlier group was not published.
+    commit.setConflict(null);
+    PendingCommit previous = lastCommitByWriter.get(commit.getDescriptor().writerId());
+    if (previous != null && !previous.isConditional()) {
+      hasBacklog = true;
+      return false;
+    }
+    long snapshotId = commit.getBaseSnapshotId();
+    if (snapshotId > base.getSnapshotId()) {
+      refuseBase(
+          commit,
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "after the latest snapshot_id=" + base.getSnapshotId());
+      return false;
+    }
+    if (snapshotId < limits.state().snapshotFloor() && !limits.state().isSnapshotKept(snapshotId)) {
+      refuseBase(
+          commit,
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "before earliest_snapshot_id=" + limits.state().snapshotFloor());
+      return false;
+    }
+    return true;
+  }
+
+  private void refuseBase(PendingCommit commit, ErrorCode code, String position) {
+    historyAnswers.add(() ->
+        commit.failCommit(
+            code,
+            "table=%s base_snapshot_id=%d is %s"
+                .formatted(tableName, commit.getBaseSnapshotId(), position)));
   }
 
   /**

@@ -36,7 +36,7 @@ final class CommitSequencer {
   private final long largeCommitBytes;
   private final CommitQueue queue;
   private final AdmissionControl admission;
-  private final RestoreGate restoreGate;
+  private final RetryGate retryGate;
   private final List<PendingCommit> pendingCommits = new ArrayList<>();
   private boolean hasBacklog;
   private int roundCount;
@@ -81,7 +81,7 @@ final class CommitSequencer {
     pendingReviewNanos = retryNanos;
     queue = new CommitQueue(retryNanos, settings.overlapInterval(), settings.maxChunkBytes());
     admission = new AdmissionControl(head.getBuckets().size(), retryNanos);
-    restoreGate = new RestoreGate(head.getSnapshotId(), retryNanos);
+    retryGate = new RetryGate(head.getSnapshotId(), retryNanos);
   }
 
   /** Queues commits and returns the gateway's linger time in milliseconds. */
@@ -172,8 +172,7 @@ final class CommitSequencer {
    * follows any other result.
    */
   @Nullable CommitGroup closeGroup(Snapshot head, long maxGroupBytes, long closeNanos) {
-    isDraining =
-        hasLastRoundFailed || pendingCommits.stream().anyMatch(PendingCommit::needsEmptyPipeline);
+    isDraining = hasLastRoundFailed || pendingCommits.stream().anyMatch(this::needsEmptyPipeline);
     if (roundCount > 0 && isDraining) {
       return null;
     }
@@ -184,7 +183,7 @@ final class CommitSequencer {
             maxGroupBytes,
             largeCommitBytes,
             closeNanos);
-    restoreGate.updateHold(pendingCommits, closeNanos);
+    retryGate.updateHold(pendingCommits, closeNanos);
     CommitGroup group = new CommitGroup(term.getTableName(), head, limits, pendingCommits);
     if (roundCount > 0 && (group.getCommits().isEmpty() || !group.getHistoryAnswers().isEmpty())) {
       isDraining = true;
@@ -202,6 +201,14 @@ final class CommitSequencer {
     isLastGroupFull = group.isFull();
     group.getCommits().forEach(commit -> commit.setInRound(true));
     return group;
+  }
+
+  /** A vote needs the published head. That on a large commit precedes only its last round. */
+  private boolean needsEmptyPipeline(PendingCommit commit) {
+    return commit.needsEmptyPipeline()
+        || (commit.isConditional()
+            && !commit.isInRound()
+            && commit.getDescriptor().sizeBytes() < largeCommitBytes);
   }
 
   /** Returns the group of a prepared large commit, or null if it is refused or has to wait. */
@@ -227,7 +234,8 @@ final class CommitSequencer {
         environment.hasDiskSpace().getAsBoolean(),
         maxGroupBytes,
         maxCommitBytes,
-        restoreGate,
+        retryGate,
+        term.getLatestState(),
         checkedRenameCount,
         closeNanos);
   }
@@ -248,10 +256,11 @@ final class CommitSequencer {
   void acknowledgeGroup(CommitGroup group, long snapshotId) {
     List<PendingCommit> commits = group.getCommits();
     for (int index = 0; index < commits.size(); index++) {
-      commits.get(index).acknowledgeCommit(new CommitResult(snapshotId, index, false));
+      PendingCommit commit = commits.get(index);
+      commit.acknowledgeCommit(new CommitResult(snapshotId, index, false, commit.findConflict()));
     }
     admission.recordCommits(group.getBuckets(), group.getCloseNanos());
-    restoreGate.recordPublication(commits, snapshotId, group.getCloseNanos());
+    retryGate.recordPublication(commits, snapshotId, scheduler.getNanoTime());
   }
 
   void failGroup(CommitGroup group, FoldlakeException cause) {

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +65,7 @@ final class LargeCommit {
 
   /** Returns the earliest snapshot that the owners read, which should not expire. */
   long getBaseSnapshotId() {
-    return firstBase.getSnapshotId();
+    return Math.min(firstBase.getSnapshotId(), commit.getBaseSnapshotId());
   }
 
   /** Returns whether the early rounds have ended, also by a failure. */
@@ -83,7 +85,43 @@ final class LargeCommit {
     } catch (FoldlakeException e) {
       return new PrepareOutcome.GroupFailed(e);
     }
-    return isFinal(outcome) ? outcome : runRound(base, true, isStopping);
+    if (isFinal(outcome)) {
+      return outcome;
+    }
+    if (VoteRound.isNeeded(base, List.of(commit))) {
+      outcome =
+          awaitOutcome(wakeup -> {
+            var round =
+                new VoteRound(
+                    context,
+                    state,
+                    assignment,
+                    base,
+                    List.of(commit),
+                    vote -> commit.setConflict(vote.changedKeys().get(0)),
+                    wakeup);
+            return () -> round.pollOutcome(isStopping.getAsBoolean());
+          });
+      if (!(outcome instanceof PrepareOutcome.Prepared) || commit.findConflict() != null) {
+        return outcome;
+      }
+    }
+    return runRound(base, true, isStopping);
+  }
+
+  /** Starts a round, and polls it until it has an outcome. */
+  private PrepareOutcome awaitOutcome(
+      Function<Wakeup, Supplier<@Nullable PrepareOutcome>> roundStarter) {
+    var wakeup = new Wakeup();
+    CompletableFuture<Void> signal = wakeup.renewSignal();
+    Supplier<@Nullable PrepareOutcome> poll = roundStarter.apply(wakeup);
+    PrepareOutcome outcome;
+    do {
+      context.scheduler().await(signal, PrepareRound.CHECK_INTERVAL);
+      signal = wakeup.renewSignal();
+      outcome = poll.get();
+    } while (outcome == null);
+    return outcome;
   }
 
   /** A later round prepares again the buckets in which the commit has failed. */
@@ -112,7 +150,6 @@ final class LargeCommit {
 
   private PrepareOutcome runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
     long startNanos = context.scheduler().getNanoTime();
-    var wakeup = new Wakeup();
     var requests =
         new PrepareRequests(
             context,
@@ -120,16 +157,13 @@ final class LargeCommit {
             base,
             List.of(commit),
             new OwnerProtocol.LargeCommitRound(preparationId, isLast));
-    CompletableFuture<Void> signal = wakeup.renewSignal();
-    var round =
-        new PrepareRound(
-            assignment, base, requests, commit.getBuckets(), new SpeculativeCalls(), wakeup);
-    PrepareOutcome result;
-    do {
-      context.scheduler().await(signal, PrepareRound.CHECK_INTERVAL);
-      signal = wakeup.renewSignal();
-      result = round.pollOutcome(isStopping.getAsBoolean());
-    } while (result == null);
+    PrepareOutcome result =
+        awaitOutcome(wakeup -> {
+          var round =
+              new PrepareRound(
+                  assignment, base, requests, commit.getBuckets(), new SpeculativeCalls(), wakeup);
+          return () -> round.pollOutcome(isStopping.getAsBoolean());
+        });
     LOG.info(
         "prepared a commit of sizeBytes={} against snapshotId={} of table={} in durationMillis={}; isLastRound={}",
         commit.getDescriptor().sizeBytes(),

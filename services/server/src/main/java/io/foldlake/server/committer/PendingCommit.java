@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.table.condition.Vote;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class PendingCommit {
   private boolean isIsolated;
   private boolean canHaveManifest;
   private int restartCount;
+
+  /** The result of the vote in the commit's latest group. */
+  private volatile Vote.@Nullable ChangedKeys conflict;
 
   /** The preceding commit of the stream, until this one is resolved. */
   private @Nullable PendingCommit predecessor;
@@ -52,8 +56,37 @@ final class PendingCommit {
     return descriptor;
   }
 
+  /** Returns the buckets that the commit changes, which are none after a conflict. */
   BitSet getBuckets() {
-    return buckets;
+    return conflict == null ? buckets : new BitSet();
+  }
+
+  CommitterProtocol.@Nullable CommitCondition findCondition() {
+    return descriptor.origin() == null ? null : descriptor.origin().condition();
+  }
+
+  boolean isConditional() {
+    return findCondition() != null;
+  }
+
+  /** Returns the base of a conditional commit, or {@code Long.MAX_VALUE}. */
+  long getBaseSnapshotId() {
+    CommitterProtocol.CommitCondition condition = findCondition();
+    return condition == null ? Long.MAX_VALUE : condition.baseSnapshotId();
+  }
+
+  /** Returns how long other commits wait after a conflict of this one. */
+  Duration getHoldTime() {
+    CommitterProtocol.CommitCondition condition = findCondition();
+    return condition == null ? Duration.ZERO : Duration.ofMillis(condition.holdMillis());
+  }
+
+  Vote.@Nullable ChangedKeys findConflict() {
+    return conflict;
+  }
+
+  void setConflict(Vote.@Nullable ChangedKeys newConflict) {
+    conflict = newConflict;
   }
 
   boolean isResolved() {

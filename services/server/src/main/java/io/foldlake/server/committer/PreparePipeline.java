@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rounds overlap. Only the oldest has a published base, and a {@link PrepareRound} that handles
  * failures. The later ones make {@link SpeculativeCalls}, and are discarded unless it is published.
+ * A group with conditional commits is added only to an empty pipeline, and begins with a {@link
+ * VoteRound}.
  */
 final class PreparePipeline {
   private static final int MAX_ROUND_COUNT = 3;
@@ -51,7 +53,13 @@ final class PreparePipeline {
   private boolean hasRepeatedCalls;
 
   private @Nullable PrepareRound oldestPrepare;
+
+  /** While it is set, {@link #rounds} is empty. */
+  private volatile @Nullable GroupVote vote;
+
   private volatile @Nullable LargeCommit largeCommit;
+
+  private record GroupVote(CommitGroup group, VoteRound round, long earliestBaseSnapshotId) {}
 
   /**
    * A group from its close to its outcome.
@@ -139,7 +147,10 @@ final class PreparePipeline {
 
   /** Returns the earliest snapshot that an owner still reads, or {@code Long.MAX_VALUE}. */
   long getEarliestBaseSnapshotId() {
-    return getLargeCommitValue(LargeCommit::getBaseSnapshotId);
+    GroupVote current = vote;
+    return Math.min(
+        current == null ? Long.MAX_VALUE : current.earliestBaseSnapshotId(),
+        getLargeCommitValue(LargeCommit::getBaseSnapshotId));
   }
 
   private long getLargeCommitValue(ToLongFunction<LargeCommit> getter) {
@@ -192,7 +203,8 @@ final class PreparePipeline {
    */
   boolean canOverlap() {
     LargeCommit current = largeCommit;
-    return rounds.size() < MAX_ROUND_COUNT
+    return vote == null
+        && rounds.size() < MAX_ROUND_COUNT
         && rounds.getLast().missingAnswerCount().get() <= 0
         && !hasRepeatedCalls
         // A round without commits need not get a snapshot id.
@@ -203,6 +215,28 @@ final class PreparePipeline {
 
   /** Adds a round that applies {@code group} and the finished compactions. */
   void addRound(Snapshot head, CommitGroup group) {
+    List<PendingCommit> commits = group.getConditionalCommits();
+    if (VoteRound.isNeeded(head, commits)) {
+      counters.addCount("vote_rounds", 1);
+
+      vote =
+          new GroupVote(
+              group,
+              new VoteRound(
+                  context,
+                  term.getLatestState(),
+                  assignment,
+                  head,
+                  commits,
+                  group::applyVote,
+                  term.getWakeup()),
+              commits.stream().mapToLong(PendingCommit::getBaseSnapshotId).min().orElseThrow());
+    } else {
+      addPrepareRound(head, group);
+    }
+  }
+
+  private void addPrepareRound(Snapshot head, CommitGroup group) {
     BitSet buckets = (BitSet) group.getBuckets().clone();
     compactions
         .takeFinishedOwners()
@@ -281,15 +315,23 @@ final class PreparePipeline {
   }
 
   int getRoundCount() {
-    return rounds.size();
+    return vote == null ? rounds.size() : 1;
   }
 
   CommitGroup getOldestGroup() {
-    return rounds.getFirst().group();
+    return vote == null ? rounds.getFirst().group() : vote.group();
   }
 
   /** Returns the outcome of the oldest round on {@code head}, or null while it has none. */
   @Nullable PrepareOutcome pollOldestRound(Snapshot head) {
+    if (vote != null) {
+      PrepareOutcome outcome = vote.round().pollOutcome(term.isStopping());
+      if (!(outcome instanceof PrepareOutcome.Prepared)) {
+        return outcome;
+      }
+      addPrepareRound(head, vote.group());
+      vote = null;
+    }
     Round round = rounds.getFirst();
     if (round.buckets().isEmpty()) {
       return PrepareOutcome.Prepared.EMPTY;
@@ -306,6 +348,10 @@ final class PreparePipeline {
   }
 
   void removeOldestRound() {
+    if (vote != null) {
+      vote = null;
+      return;
+    }
     rounds.removeFirst().speculativeCalls().cancelCalls();
     oldestPrepare = null;
   }

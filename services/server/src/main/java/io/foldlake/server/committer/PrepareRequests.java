@@ -17,6 +17,7 @@ final class PrepareRequests {
   private final StageGroups stageGroups;
   private final List<SizeSample> samples;
   private final long bucketRowCount;
+  private final List<Long> baseSnapshotIds;
   private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
 
   PrepareRequests(
@@ -25,12 +26,39 @@ final class PrepareRequests {
       Snapshot head,
       List<PendingCommit> commits,
       OwnerProtocol.@Nullable LargeCommitRound largeCommit) {
+    this(context, state, head, commits, largeCommit, List.of());
+  }
+
+  private PrepareRequests(
+      ServerContext context,
+      TableState state,
+      Snapshot head,
+      List<PendingCommit> commits,
+      OwnerProtocol.@Nullable LargeCommitRound largeCommit,
+      List<Long> baseSnapshotIds) {
     this.context = context;
+    this.baseSnapshotIds = baseSnapshotIds;
     this.state = state;
     this.largeCommit = largeCommit;
     stageGroups = new StageGroups(commits, head.getDefinition().getSchemaSnapshotId());
     samples = SizeEstimates.estimateSizes(commits, head.getBuckets().size());
     bucketRowCount = head.getBuckets().getFirst().liveRowCount();
+  }
+
+  /** Returns the requests for a vote on conditional {@code commits}. */
+  static PrepareRequests createForVote(
+      ServerContext context, TableState state, Snapshot head, List<PendingCommit> commits) {
+    return new PrepareRequests(
+        context,
+        state,
+        head,
+        commits,
+        null,
+        commits.stream().map(PendingCommit::getBaseSnapshotId).toList());
+  }
+
+  boolean isVote() {
+    return !baseSnapshotIds.isEmpty();
   }
 
   String getTableName() {
@@ -56,6 +84,7 @@ final class PrepareRequests {
             state.collectionEpoch(),
             stageGroups.selectGroups(buckets),
             samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
-            largeCommit));
+            largeCommit,
+            baseSnapshotIds));
   }
 }

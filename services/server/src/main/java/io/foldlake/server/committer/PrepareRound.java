@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -94,6 +96,14 @@ final class PrepareRound {
     return calls;
   }
 
+  /** Returns the vote of all owners, once a round of votes has the outcome {@code Prepared}. */
+  Vote combineVotes() {
+    return Vote.combineVotes(
+        finishedCalls.stream()
+            .map(call -> Objects.requireNonNull(call.response.resultNow().vote()))
+            .toList());
+  }
+
   /** Returns whether any bucket has needed a second call. */
   boolean hasRepeatedCalls() {
     return hasRepeatedCalls;
@@ -167,7 +177,9 @@ final class PrepareRound {
     if (!failures.isEmpty()) {
       return new PrepareOutcome.CommitsFailed(failures);
     }
-    assignment.recordDelays(delays);
+    if (!requests.isVote()) {
+      assignment.recordDelays(delays);
+    }
     chargeFailedOwners();
     List<BucketDelta> deltas = new ArrayList<>();
     List<ChangelogFile> changelogFiles = new ArrayList<>();

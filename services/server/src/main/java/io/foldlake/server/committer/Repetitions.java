@@ -5,6 +5,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.TableDefinition;
@@ -14,6 +15,9 @@ import java.util.List;
 
 /** Answers a commit whose sequence is already published. */
 final class Repetitions {
+  /** The history does not keep the keys of a conflict. */
+  private static final Vote.ChangedKeys RECORDED_CONFLICT = new Vote.ChangedKeys(0, null);
+
   private Repetitions() {}
 
   static void answerRepetition(
@@ -24,6 +28,7 @@ final class Repetitions {
     CommitterProtocol.CommitDescriptor descriptor = commit.getDescriptor();
     long index = descriptor.sequence() - history.getFirst().sequence();
     WriterCommit original = history.get((int) Math.max(0, index));
+    WriterCommit.Condition condition = original.condition();
     if (commit.conflictsWithEpoch(original.writerEpoch())
         || (index >= 0 && original.isTakeover())) {
       commit.failAsFenced(tableName, history.getLast().writerEpoch());
@@ -32,11 +37,25 @@ final class Repetitions {
           tableName,
           ErrorCode.SEQUENCE_TOO_OLD,
           "the earliest sequence that can be repeated is " + original.sequence());
+    } else if (commit.getBaseSnapshotId()
+        != (condition == null ? Long.MAX_VALUE : condition.baseSnapshotId())) {
+      commit.failSequence(
+          tableName,
+          ErrorCode.SEQUENCE_REUSED,
+          "it was used with base_snapshot_id=%s in snapshot_id=%d%s"
+              .formatted(
+                  condition == null ? null : condition.baseSnapshotId(),
+                  original.snapshotId(),
+                  original.isConflict() ? "; a conflict also uses its sequence" : ""));
     } else if (original.contentHash() == descriptor.contentHash()
         || matchesInCommonColumns(definition, original, descriptor)
         || matchesByFormerNames(definition, original, descriptor)) {
       commit.acknowledgeCommit(
-          new CommitResult(original.snapshotId(), original.commitIndex(), true));
+          new CommitResult(
+              original.snapshotId(),
+              original.commitIndex(),
+              true,
+              original.isConflict() ? RECORDED_CONFLICT : null));
     } else {
       commit.failSequence(
           tableName, ErrorCode.SEQUENCE_REUSED, describeMismatch(definition, original, descriptor));

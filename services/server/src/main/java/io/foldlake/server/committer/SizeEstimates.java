@@ -24,11 +24,14 @@ final class SizeEstimates {
     for (PendingCommit commit : commits) {
       CommitDescriptor descriptor = commit.getDescriptor();
       BitSet buckets = commit.getBuckets();
+      if (buckets.isEmpty()) {
+        continue;
+      }
       estimates.addAll(descriptor.samples());
       for (SizeSample sample : descriptor.keySamples()) {
         keySamples.computeIfAbsent(sample.position().bucket(), _ -> new ArrayList<>()).add(sample);
       }
-      if (descriptor.samples().isEmpty() && !buckets.isEmpty()) {
+      if (descriptor.samples().isEmpty()) {
         long shareBytes = descriptor.sizeBytes() / buckets.cardinality() + 1;
         for (int bucket = buckets.nextSetBit(0);
             bucket >= 0;

@@ -4,25 +4,28 @@ import io.foldlake.server.protocol.OwnerProtocol.StageGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * The commits of an attempt by gateway. They are grouped once, because the last owner's prepare
- * starts only when the requests of all others are built.
+ * The commits of an attempt, in consecutive ranges of one gateway. They are grouped once, because
+ * the last owner's prepare starts only when the requests of all others are built.
  */
 final class StageGroups {
   private record StagedCommit(int index, long stageId, BitSet buckets, boolean hasEarlierSchema) {}
 
-  private final Map<String, List<StagedCommit>> commitsByGateway = new LinkedHashMap<>();
+  private record CommitRange(String gatewayNodeId, List<StagedCommit> commits) {}
+
+  private final List<CommitRange> ranges = new ArrayList<>();
 
   StageGroups(List<PendingCommit> commits, long schemaSnapshotId) {
     for (int index = 0; index < commits.size(); index++) {
       PendingCommit commit = commits.get(index);
-      commitsByGateway
-          .computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>())
+      if (ranges.isEmpty() || !ranges.getLast().gatewayNodeId().equals(commit.getGatewayNodeId())) {
+        ranges.add(new CommitRange(commit.getGatewayNodeId(), new ArrayList<>()));
+      }
+      ranges
+          .getLast()
+          .commits()
           .add(
               new StagedCommit(
                   index,
@@ -32,10 +35,11 @@ final class StageGroups {
     }
   }
 
-  /** Returns the commits that have rows in {@code buckets}, in the order of each group's first. */
+  /** Returns the commits that have rows in {@code buckets}, in commit order. */
   List<StageGroup> selectGroups(BitSet buckets) {
     List<StageGroup> groups = new ArrayList<>();
-    commitsByGateway.forEach((gatewayNodeId, commits) -> {
+    for (CommitRange range : ranges) {
+      List<StagedCommit> commits = range.commits();
       long[] stageIds = new long[commits.size()];
       int[] commitIndexes = new int[commits.size()];
       int commitCount = 0;
@@ -50,13 +54,12 @@ final class StageGroups {
       if (commitCount > 0) {
         groups.add(
             new StageGroup(
-                gatewayNodeId,
+                range.gatewayNodeId(),
                 Arrays.copyOf(stageIds, commitCount),
                 Arrays.copyOf(commitIndexes, commitCount),
                 hasEarlierSchema));
       }
-    });
-    groups.sort(Comparator.comparingInt(group -> group.commitIndexes()[0]));
+    }
     return groups;
   }
 }

@@ -19,6 +19,7 @@ import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.server.protocol.StagingProtocol;
 import io.foldlake.table.TableEngine;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.WriteMode;
@@ -113,6 +114,9 @@ final class Preparer {
             owned.definition(), request.base().snapshotId() + 1, request.epoch(), states);
     TableEngine.PrepareResult result;
     try {
+      if (request.isVote()) {
+        return OwnerProtocol.PrepareResponse.reportVote(voteOnCommits(table, request, base, timer));
+      }
       result =
           request.largeCommit() == null
               ? prepareGroup(table, request, base, timer)
@@ -193,6 +197,30 @@ final class Preparer {
                     }));
     timer.startStoring();
     return table.engine().finishPrepare(base, chunks);
+  }
+
+  private Vote voteOnCommits(
+      LocalTable table,
+      OwnerProtocol.PrepareRequest request,
+      TableEngine.PrepareBase base,
+      PrepareTimer timer) {
+    BitSet buckets = request.base().toBucketSet();
+    var baseStates = new ConditionBases(table, request);
+    return Vote.combineVotes(
+        runTasks(
+            planChunks(request, buckets, settings.maxChunkBytes()),
+            settings.coreCount() + 1,
+            chunk ->
+                runWithMemory(
+                    memory,
+                    countPermits(chunk.sizeBytes(), memoryKibibytes),
+                    () ->
+                        table
+                            .engine()
+                            .voteOnChunk(
+                                base,
+                                fetchRows(request, base, buckets, chunk, timer),
+                                baseStates))));
   }
 
   /**

@@ -153,9 +153,20 @@ public final class CommitterProtocol {
    * @param tableName if set, the name that the table must have when the commit is published
    * @param previousStageId if set, the preceding commit of its stream, which must not have failed
    * @param isUnordered whether its writer can have sent it without waiting for earlier sequences
+   * @param condition set for a conditional commit
    */
   public record CommitOrigin(
-      @Nullable String tableName, @Nullable Long previousStageId, boolean isUnordered) {}
+      @Nullable String tableName,
+      @Nullable Long previousStageId,
+      boolean isUnordered,
+      @Nullable CommitCondition condition) {}
+
+  /**
+   * A commit applies its rows only if its keys have the same rows as in {@code baseSnapshotId}.
+   *
+   * @param holdMillis how long other commits wait for the writer's next one after a conflict
+   */
+  public record CommitCondition(long baseSnapshotId, long holdMillis) {}
 
   /**
    * A restore is published only if no rows were written after {@code baseSnapshotId}.

@@ -6,6 +6,7 @@ import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.table.TableEngine;
+import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class OwnerProtocol {
    * @param stageGroups in commit order
    * @param samples in position order
    * @param largeCommit set if the only commit is prepared in several rounds
+   * @param baseSnapshotIds by commit index, if the owner only votes on conditional commits
    */
   public record PrepareRequest(
       long requestId,
@@ -65,7 +67,12 @@ public final class OwnerProtocol {
       long epoch,
       List<StageGroup> stageGroups,
       List<SizeSample> samples,
-      @Nullable LargeCommitRound largeCommit) {
+      @Nullable LargeCommitRound largeCommit,
+      List<Long> baseSnapshotIds) {
+    public boolean isVote() {
+      return !baseSnapshotIds.isEmpty();
+    }
+
     /** Returns whether other commits are published during this round of a large one. */
     public boolean isEarlyRound() {
       return largeCommit != null && !largeCommit.isLast();
@@ -89,6 +96,7 @@ public final class OwnerProtocol {
    * @param isGatewayUnreachable whether a commit was lost because this owner could not reach its
    *     gateway, which is not suspected
    * @param isBaseUnknown whether the owner lacks the base of a speculative request
+   * @param vote the only result of a request for a vote
    */
   public record PrepareResponse(
       List<BucketDelta> buckets,
@@ -99,10 +107,48 @@ public final class OwnerProtocol {
       @Nullable Refusal refusal,
       @Nullable CommitFailure failure,
       StageTimes times,
-      Map<String, Long> fetchMicrosByGateway) {
+      Map<String, Long> fetchMicrosByGateway,
+      @Nullable Vote vote) {
     public static final PrepareResponse BASE_UNKNOWN =
         new PrepareResponse(
             List.of(), List.of(), List.of(), false, true, null, null, StageTimes.NONE, Map.of());
+
+    public PrepareResponse(
+        List<BucketDelta> buckets,
+        List<ChangelogFile> changelogFiles,
+        List<Long> lostStageIds,
+        boolean isGatewayUnreachable,
+        boolean isBaseUnknown,
+        @Nullable Refusal refusal,
+        @Nullable CommitFailure failure,
+        StageTimes times,
+        Map<String, Long> fetchMicrosByGateway) {
+      this(
+          buckets,
+          changelogFiles,
+          lostStageIds,
+          isGatewayUnreachable,
+          isBaseUnknown,
+          refusal,
+          failure,
+          times,
+          fetchMicrosByGateway,
+          null);
+    }
+
+    public static PrepareResponse reportVote(Vote vote) {
+      return new PrepareResponse(
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          false,
+          null,
+          null,
+          StageTimes.NONE,
+          Map.of(),
+          vote);
+    }
 
     public static PrepareResponse reportLostRows(
         List<Long> stageIds, boolean isGatewayUnreachable) {

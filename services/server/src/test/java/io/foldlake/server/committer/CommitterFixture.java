@@ -86,7 +86,7 @@ final class CommitterFixture {
         writerId,
         sequence,
         sequence,
-        new CommitterProtocol.CommitOrigin("orders", null, false),
+        new CommitterProtocol.CommitOrigin("orders", null, false, null),
         null,
         100,
         new long[] {1},

@@ -55,6 +55,12 @@ final class History {
     CommitResult result;
     boolean mayBeApplied;
 
+    /** Null for an unconditional commit. */
+    Long baseSnapshotId;
+
+    /** Set after a conflict. */
+    Long comparedSnapshotId;
+
     Commit(String name, List<Operation> operations, long minimumSnapshotId) {
       this.name = name;
       this.operations = operations;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,6 +36,12 @@ final class HistoryChecker {
       assertThat(commit.result == null || appliedNames.contains(commit.name))
           .as("acknowledged commit=%s is in the changelog", commit.name)
           .isTrue();
+      if (commit.comparedSnapshotId != null) {
+        assertThat(appliedNames).as("the applied commits").doesNotContain(commit.name);
+        assertThat(listChangedKeys(commit, states.get(commit.comparedSnapshotId.intValue())))
+            .as("the changed keys of the conflicting commit=%s", commit.name)
+            .isNotEmpty();
+      }
     }
     for (History.ChangelogRead read : history.changelogReads) {
       assertThat(read.changes())
@@ -71,9 +78,24 @@ final class HistoryChecker {
             .toList();
     Map<Long, String> state = new TreeMap<>(states.getLast());
     List<History.Change> expected = new ArrayList<>();
-    for (int commitIndex = 0; commitIndex < markers.size(); commitIndex++) {
-      History.Commit commit =
-          history.commits.get(MergeModel.parseValue(markers.get(commitIndex).value()));
+    // A conflicting commit has an index but no changes.
+    long commitCount =
+        markers.size()
+            + history.commits.values().stream()
+                .filter(commit -> Objects.equals(commit.comparedSnapshotId, snapshotId - 1))
+                .count();
+    assertThat(markers.stream().map(History.Change::commitIndex))
+        .as("the commit indexes of snapshotId=%d", snapshotId)
+        .doesNotHaveDuplicates()
+        .allMatch(index -> index >= 0 && index < commitCount);
+    for (History.Change marker : markers) {
+      int commitIndex = marker.commitIndex();
+      History.Commit commit = history.commits.get(MergeModel.parseValue(marker.value()));
+      if (commit.baseSnapshotId != null) {
+        assertThat(listChangedKeys(commit, state))
+            .as("the changed keys of the applied commit=%s", commit.name)
+            .isEmpty();
+      }
       assertThat(appliedNames.add(commit.name))
           .as("commit=%s is applied once", commit.name)
           .isTrue();
@@ -101,6 +123,14 @@ final class HistoryChecker {
       }
     }
     states.add(state);
+  }
+
+  private List<Long> listChangedKeys(History.Commit commit, Map<Long, String> state) {
+    Map<Long, String> base = states.get(commit.baseSnapshotId.intValue());
+    return commit.operations.stream()
+        .map(History.Operation::key)
+        .filter(key -> !Objects.equals(base.get(key), state.get(key)))
+        .toList();
   }
 
   private void applyCommit(

@@ -6,6 +6,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitConflictException;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.MergeOptions.Rule;
@@ -34,6 +35,7 @@ final class SimulatedWriter {
   private final int keyCount;
   private final List<History.Commit> unansweredCommits = new ArrayList<>();
   private long commitCount;
+  private boolean hasConditionalCommits;
   private TableDefinition definition;
 
   SimulatedWriter(
@@ -53,6 +55,11 @@ final class SimulatedWriter {
     writerId = hasWriterId ? "writer-" + writerIndex : null;
   }
 
+  /** Gives most commits of {@link #runWriter} a recent base. For a writer with an id. */
+  void enableConditionalCommits() {
+    hasConditionalCommits = true;
+  }
+
   /**
    * Writes until {@code isStopping}, and then until every commit with a writer id is acknowledged.
    */
@@ -65,6 +72,9 @@ final class SimulatedWriter {
       for (int count = writerId == null ? 1 : random.nextInt(1, 4);
           unansweredCommits.size() < count && !isStopping.getAsBoolean(); ) {
         unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount));
+        if (hasConditionalCommits && random.nextInt(4) > 0) {
+          addCondition(unansweredCommits.getLast());
+        }
       }
       sendCommits();
       if (writerId == null) {
@@ -85,6 +95,26 @@ final class SimulatedWriter {
     }
   }
 
+  private void addCondition(History.Commit commit) {
+    commit.baseSnapshotId =
+        Math.max(0, history.latestAcknowledgedSnapshotId - random.nextLong(3) * random.nextLong(3));
+    if (simulatedTable.getRule() == Rule.LAST_WRITE) {
+      // The key that all commits of the writer share would conflict in most cases.
+      commit.operations.removeLast();
+      commit.operations.add(
+          new History.Operation(-1_000_000L - history.commits.size(), commit.name));
+    }
+  }
+
+  private void recordConflict(History.Commit commit, CommitConflictException conflict) {
+    assertThat(commit.comparedSnapshotId)
+        .as("the compared snapshot of an earlier conflict of commit=%s", commit.name)
+        .isIn(null, conflict.getComparedSnapshotId());
+    commit.comparedSnapshotId = conflict.getComparedSnapshotId();
+    history.latestAcknowledgedSnapshotId =
+        Math.max(history.latestAcknowledgedSnapshotId, commit.comparedSnapshotId + 1);
+  }
+
   /**
    * Sends what a second instance of the writer would: a repetition, a reused sequence or a gap.
    * None may be applied.
@@ -99,6 +129,8 @@ final class SimulatedWriter {
         Object outcome = callGateway(List.of(commit), sequence).getFirst();
         if (outcome instanceof CommitResult result) {
           recordResult(commit, result);
+        } else if (outcome instanceof CommitConflictException conflict) {
+          recordConflict(commit, conflict);
         } else {
           checkRefusal(outcome, null);
         }
@@ -224,6 +256,15 @@ final class SimulatedWriter {
         if (isPrefixAcknowledged) {
           unansweredCommits.removeFirst();
         }
+      } else if (outcomes.get(index) instanceof CommitConflictException conflict) {
+        recordConflict(commit, conflict);
+        if (isPrefixAcknowledged) {
+          unansweredCommits.removeFirst();
+        }
+      } else if (commit.baseSnapshotId != null
+          && ((FoldlakeException) outcomes.get(index)).getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
+        commit.baseSnapshotId = null;
+        isPrefixAcknowledged = false;
       } else {
         FoldlakeException failure = (FoldlakeException) outcomes.get(index);
         assertThat(
@@ -268,6 +309,9 @@ final class SimulatedWriter {
               ? table.beginCommit(staged, writerId, firstSequence)
               : previous.beginNextCommit()) {
         simulatedTable.appendOperations(builder, staged, commit.operations, random.nextInt(1, 100));
+        if (commit.baseSnapshotId != null) {
+          builder.setBaseSnapshot(commit.baseSnapshotId);
+        }
         results.add(builder.submitCommit());
         previous = builder;
       } catch (FoldlakeException e) {

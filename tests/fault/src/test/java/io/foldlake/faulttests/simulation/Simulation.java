@@ -38,6 +38,7 @@ final class Simulation {
   private static final Duration TIME_LIMIT = Duration.ofMinutes(10);
 
   private final long seed;
+  private final boolean hasConditionalCommits;
   private final EventLoop loop;
   private final SplittableRandom random;
   private final SimulatedCluster cluster;
@@ -68,6 +69,11 @@ final class Simulation {
       long traceHash) {}
 
   Simulation(long seed) {
+    this(seed, false);
+  }
+
+  Simulation(long seed, boolean hasConditionalCommits) {
+    this.hasConditionalCommits = hasConditionalCommits;
     this.seed = seed;
     loop = new EventLoop(seed);
     random = loop.getRandom();
@@ -145,6 +151,18 @@ final class Simulation {
             ? 0L
             : history.latestDefinition.history().revisions().size());
     counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
+    if (hasConditionalCommits) {
+      counts.put(
+          "conflicts",
+          history.commits.values().stream()
+              .filter(commit -> commit.comparedSnapshotId != null)
+              .count());
+      counts.put(
+          "applied_conditional_commits",
+          history.commits.values().stream()
+              .filter(commit -> commit.baseSnapshotId != null && commit.result != null)
+              .count());
+    }
     return counts;
   }
 
@@ -157,6 +175,9 @@ final class Simulation {
     for (int index = 0; index < WRITER_COUNT; index++) {
       SimulatedWriter writer =
           new SimulatedWriter(cluster, simulatedTable, history, index, index > 0, keyCount);
+      if (hasConditionalCommits && index > 0) {
+        writer.enableConditionalCommits();
+      }
       tasks.add(cluster.startTask(() -> writer.runWriter(() -> isStopping)));
     }
     tasks.add(startRepeating(readers::advanceConsumer, chooseValue(300, 5000)));

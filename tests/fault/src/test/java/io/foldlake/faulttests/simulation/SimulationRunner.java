@@ -35,7 +35,8 @@ public final class SimulationRunner {
     Map<String, Long> pathCounts = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       try {
-        Simulation.Summary summary = new Simulation(seed).runSimulation();
+        Simulation.Summary summary =
+            new Simulation(seed, Boolean.getBoolean("conditional")).runSimulation();
         snapshotCount += summary.snapshotCount();
         faultCount += summary.faultCount();
         seedCountsByRecoverySeconds.merge(summary.recoveryTime().toSeconds(), 1L, Long::sum);

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 60;
 
-  @Test
-  void keepsEveryPromiseUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryPromiseUnderRandomFaults(boolean hasConditionalCommits) {
     List<Simulation.Summary> summaries =
         LongStream.rangeClosed(1, SEED_COUNT)
-            .mapToObj(seed -> new Simulation(seed).runSimulation())
+            .mapToObj(seed -> new Simulation(seed, hasConditionalCommits).runSimulation())
             .toList();
 
     assertThat(summaries.stream().mapToInt(Simulation.Summary::snapshotCount).sum())

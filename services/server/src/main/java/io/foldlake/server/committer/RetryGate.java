@@ -3,15 +3,16 @@ package io.foldlake.server.committer;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a restore be published only on the rows that its difference was taken from. After a refusal
- * it delays other commits, so that the next attempt finds its base unchanged. Only progress depends
- * on that delay. Owned by the committer's task.
+ * Delays other commits after a restore or a conditional commit has found its base changed, so that
+ * its next attempt succeeds. Only progress depends on that hold. It also lets a restore be
+ * published only on the rows that its difference was taken from. Owned by the committer's task.
  */
-final class RestoreGate {
+final class RetryGate {
   /** A third of the clients' default retry timeout. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(20);
 
@@ -30,10 +31,18 @@ final class RestoreGate {
   private long lastDelayNanos;
   private boolean isHolding;
 
+  /** The writer whose conflict began the hold, or null for a restore. */
+  private @Nullable String holdingWriterId;
+
+  /**
+   * Whether this group publishes the commits that a hold has delayed, before another one begins.
+   */
+  private boolean isReleasing;
+
   /** When the current hold first delayed a commit. */
   private @Nullable Long firstDelayNanos;
 
-  RestoreGate(long headSnapshotId, long nowNanos) {
+  RetryGate(long headSnapshotId, long nowNanos) {
     lastRowsSnapshotId = headSnapshotId;
     holdEndNanos = nowNanos;
   }
@@ -42,6 +51,9 @@ final class RestoreGate {
   void updateHold(List<PendingCommit> commits, long nowNanos) {
     if (nowNanos - lastDelayNanos > MAX_RETRY_INTERVAL.toNanos()) {
       firstDelayNanos = null;
+    }
+    if (holdEndNanos - nowNanos <= 0) {
+      holdingWriterId = null;
     }
     if (firstDelayNanos != null && nowNanos - firstDelayNanos >= MAX_WRITER_DELAY.toNanos()) {
       commits.stream()
@@ -59,22 +71,43 @@ final class RestoreGate {
             || commits.stream()
                 .anyMatch(
                     commit -> commit.getDescriptor().restore() != null && !commit.isResolved());
+    isReleasing = !isHolding && firstDelayNanos != null;
     if (!isHolding) {
       firstDelayNanos = null;
     }
   }
 
-  /** Records that the hold delays a commit. */
-  void recordDelay(long nowNanos) {
+  /** Returns whether {@code commit}, which is no restore, must wait, and records its delay. */
+  boolean delayIfHeld(PendingCommit commit, long nowNanos) {
+    if (!isHolding || commit.getDescriptor().sizeBytes() == 0 || isFromHoldingWriter(commit)) {
+      return false;
+    }
     if (firstDelayNanos == null) {
       firstDelayNanos = nowNanos;
     }
     lastDelayNanos = nowNanos;
+    return true;
   }
 
-  /** Returns whether commits with rows, other than restores, must wait. */
-  boolean isHolding() {
-    return isHolding;
+  String describeHold() {
+    return holdingWriterId == null
+        ? "a restore is in progress"
+        : "a conditional commit is being repeated";
+  }
+
+  /** Returns whether {@code commit} must wait for the next group, so that holds do not add up. */
+  boolean defersCommit(PendingCommit commit) {
+    return isReleasing && commit.getHoldTime().isPositive();
+  }
+
+  private boolean isFromHoldingWriter(PendingCommit commit) {
+    return holdingWriterId != null && holdingWriterId.equals(commit.getDescriptor().writerId());
+  }
+
+  private void beginHold(@Nullable String writerId, Duration holdTime, long nowNanos) {
+    holdingWriterId = writerId;
+    holdEndNanos = nowNanos + holdTime.toNanos();
+    isHolding = true;
   }
 
   /** Returns whether the base of a restore is current, and refuses the restore otherwise. */
@@ -96,8 +129,7 @@ final class RestoreGate {
           "%s, and its writers cannot wait for a difference that takes duration_ms=%d; stop them and restore again"
               .formatted(reason, restore.differenceMillis()));
     } else {
-      holdEndNanos = nowNanos + holdTime.toNanos();
-      isHolding = true;
+      beginHold(null, holdTime, nowNanos);
       commit.failCommit(ErrorCode.TEMPORARILY_REFUSED, reason);
     }
     return false;
@@ -105,11 +137,17 @@ final class RestoreGate {
 
   void recordPublication(List<PendingCommit> commits, long snapshotId, long nowNanos) {
     for (PendingCommit commit : commits) {
-      if (commit.getDescriptor().sizeBytes() > 0) {
+      boolean isConflict = commit.findConflict() != null;
+      if (commit.getDescriptor().sizeBytes() > 0 && !isConflict) {
         lastRowsSnapshotId = snapshotId;
       }
-      if (commit.getDescriptor().restore() != null) {
+      if (commit.getDescriptor().restore() != null || isFromHoldingWriter(commit)) {
         holdEndNanos = nowNanos;
+      } else if (isConflict && commit.getHoldTime().isPositive()) {
+        beginHold(
+            commit.getDescriptor().writerId(),
+            Collections.min(List.of(commit.getHoldTime(), MAX_WRITER_DELAY)),
+            nowNanos);
       }
     }
   }
