@@ -101,7 +101,7 @@ Medians and ranges in ms of three alternating runs (five of the last row), on th
 
 ## More of the later tests, tried through Foldlake
 
-`DefectGuard` refuses the two quantiles, and `ends_with` with `COLLATE` on an argument. The others remain wrong. A macro for `strip_accents` was dropped, since it would evaluate its argument twice in every call. `m` has a struct `s` of two fields and a string `x`.
+`DefectGuard` refuses the two quantiles, and the next section resolves the others. `m` has a struct `s` of two fields and a string `x`.
 
 | Query | Result | Expected |
 |---|---|---|
@@ -113,3 +113,16 @@ Medians and ranges in ms of three alternating runs (five of the last row), on th
 | `TIMESTAMPTZ '2024-03-01' + (INTERVAL 1 MONTH - INTERVAL 1 SECOND)` | March 29 | March 31 |
 | `list_select(l, [2])[1].a` for lists of one struct | The first row's field | Null |
 | `length(strip_accents('é' \|\| chr(0) \|\| 'z'))` | 1 | 3 |
+
+## Their extent and resolution
+
+| Bug | Its real extent | Decision |
+|---|---|---|
+| Interval | Any negative part, so also `t - INTERVAL '1 day 2 hours'` at an offset change; `date_add`, `ago` and descending series | The six overloads are replaced through the C API: `ZonedIntervalOperators`. A macro `+` with typed overloads was dropped, since it also captured `DATE` and `NULL` operands and missed string literals. Series do not use the operators, so `ZonedSeriesGuard` refuses the step while they run |
+| `ORDER BY` | Also `DISTINCT ON`, and after a set operation any source expression | Refused from the syntax tree, if the plan has an expanded struct |
+| `~` | The preceding arithmetic operator gets the lowest precedence: `1 + 5 * ~2` is -18 | Refused from the tokens |
+| Null struct | Also `list_where` and `list_zip` | Macros pass each element through `CASE`, only for lists of structs. Slices, `list_concat` and `first` kept the stale fields |
+| NUL | Also `nfc_normalize`, and the collations `NOACCENT` and `NFC` | Macros escape the NUL, and evaluate the argument once. Splitting at the NUL lost an inherited collation. The collations hold their own copy of the function, and remain wrong |
+| `ends_with` | Also `prefix` | Refused from the argument types in the plan |
+
+We assumed that the unoptimized plan has every call. The binder folds constant arguments, so it lacks the inner call of `length(strip_accents('...'))`.

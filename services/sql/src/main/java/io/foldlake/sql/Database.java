@@ -62,6 +62,7 @@ final class Database {
     try (Session session = openSession()) {
       TableCallbacks.registerFunctions(session.getConnection());
       ZonedNanosecondCasts.registerCasts(session.getConnection());
+      ZonedIntervalOperators.registerOperators(session.getConnection());
       OptimizerSettings.restrictRules(session);
       session.executeCommand(
           "SET GLOBAL temp_directory = '%s'"

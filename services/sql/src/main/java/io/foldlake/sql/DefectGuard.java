@@ -8,7 +8,9 @@ import static io.foldlake.sql.SyntaxTrees.hasType;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Refuses the constructs for which DuckDB returns wrong rows under every usable setting.
@@ -18,10 +20,23 @@ final class DefectGuard {
   /** A statement has the defect if each of {@code conditions} holds for a node of its tree. */
   private record Defect(String construct, String remedy, List<Predicate<JsonNode>> conditions) {}
 
+  /** The collation of a language only orders strings, and starts_with ignores it too. */
+  private static final Predicate<String> IS_FOLDING_COLLATION =
+      Pattern.compile("(?i)nocase|noaccent|nfc").asPredicate();
+
+  private static final Set<String> UNCOLLATED_FUNCTIONS = Set.of("ends_with", "suffix", "prefix");
+
+  /** The plan shows inherited collations, but lacks a constant call that is another's argument. */
+  private static final Defect IGNORED_COLLATION =
+      new Defect(
+          "an argument of ends_with, suffix or prefix with the collation NOCASE, NOACCENT or NFC",
+          "write ends_with(lower(x) COLLATE C, ...), or use LIKE",
+          List.of(DefectGuard::hasCollatedArgument));
+
   private static final List<Defect> DEFECTS =
       List.of(
           new Defect(
-              "a call of date_trunc, regexp_matches, json_merge_patch or a time function in catalog=system",
+              "a call in catalog=system of a function that Foldlake corrects",
               "omit the catalog",
               List.of(DefectGuard::bypassesMacro)),
           new Defect(
@@ -71,10 +86,7 @@ final class DefectGuard {
               "strptime with a list of formats of which only some have a time zone",
               "use coalesce of a try_strptime for each format",
               List.of(DefectGuard::mixesZonedFormats)),
-          new Defect(
-              "COLLATE in the arguments of ends_with or suffix",
-              "apply lower or strip_accents to both arguments instead",
-              List.of(DefectGuard::hasCollatedSuffixArgument)),
+          IGNORED_COLLATION,
           new Defect(
               "ORDER BY ... DESC in the arguments of quantile, or of quantile_cont or quantile_disc of another expression,",
               "use percentile_cont or percentile_disc with WITHIN GROUP",
@@ -103,6 +115,27 @@ final class DefectGuard {
           "an IN list whose only item is EXISTS, ANY or IN on a subquery",
           "use = for the outer IN");
     }
+    if (defects.hasComplementAfterArithmeticOperator()) {
+      throw createError("~ directly after an arithmetic operator", "write (~x)");
+    }
+  }
+
+  /** Throws INVALID_ARGUMENT for a call in a {@link BoundPlan} that ignores a collation. */
+  static void checkCollatedCall(JsonNode node) {
+    if (UNCOLLATED_FUNCTIONS.contains(BoundPlan.getFunctionName(node))
+        && node.path("children")
+            .valueStream()
+            .map(argument -> BoundPlan.getType(argument).at("/type_info/collation").asText())
+            .anyMatch(IS_FOLDING_COLLATION)) {
+      throw createError(IGNORED_COLLATION.construct(), IGNORED_COLLATION.remedy());
+    }
+  }
+
+  private static boolean hasCollatedArgument(JsonNode call) {
+    return UNCOLLATED_FUNCTIONS.contains(getFunctionName(call))
+        && SyntaxTrees.listArguments(call).stream()
+            .map(argument -> argument.path("collation").asText())
+            .anyMatch(IS_FOLDING_COLLATION);
   }
 
   /** Throws INVALID_ARGUMENT for a cast in a {@link BoundPlan} that ignores the time zone. */
@@ -122,8 +155,12 @@ final class DefectGuard {
   }
 
   static FoldlakeException createError(String construct, String remedy) {
-    return FoldlakeException.invalidArgument(
-        "%s is not supported, because DuckDB can return wrong rows for it; %s", construct, remedy);
+    return FoldlakeException.invalidArgument("%s", formatRefusal(construct, remedy));
+  }
+
+  static String formatRefusal(String construct, String remedy) {
+    return "%s is not supported, because DuckDB can return wrong rows for it; %s"
+        .formatted(construct, remedy);
   }
 
   private static boolean isCallOf(JsonNode node, String... functionNames) {
@@ -186,12 +223,6 @@ final class DefectGuard {
     return node.has("arg_orders")
         && (isCallOf(node, "rank", "percent_rank")
             || (isCallOf(node, "lead", "lag") && node.path("ignore_nulls").asBoolean()));
-  }
-
-  private static boolean hasCollatedSuffixArgument(JsonNode call) {
-    return isCallOf(call, "ends_with", "suffix")
-        && SyntaxTrees.listArguments(call).stream()
-            .anyMatch(argument -> hasClass(argument, "COLLATE"));
   }
 
   /** With WITHIN GROUP, the fraction is the only argument. */

@@ -173,6 +173,19 @@ final class DuckDb {
         });
   }
 
+  /** Returns an empty data chunk with a vector for each of {@code typeNames}. */
+  static Handle createChunk(long factory, String... typeNames) {
+    long[] types = Arrays.stream(typeNames).mapToLong(name -> getType(factory, name)).toArray();
+    try (Arena arena = Arena.ofConfined()) {
+      return createHandle(
+          "data_chunk",
+          "data_chunk_create",
+          factory,
+          arena.allocateFrom(JAVA_LONG, types).address(),
+          types.length);
+    }
+  }
+
   /** Returns the SQL name of a logical type. */
   static String formatType(long type) {
     long capacity = getLong("logical_type_to_text", type, 0, 0) + 1;

@@ -8,13 +8,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Finds the constructs of which DuckDB's parser discards a part, so that no syntax tree has them.
+ * Finds the constructs that DuckDB's parser regroups or discards in part, so that no syntax tree
+ * shows them.
  */
 final class ParserDefects {
   private static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
   private static final Set<String> QUERY_KEYWORDS =
       Set.of("select", "from", "with", "values", "table", "pivot", "unpivot");
   private static final Set<String> QUANTIFIERS = Set.of("exists", "any", "some");
+  private static final Set<String> ARITHMETIC_OPERATORS =
+      Set.of("+", "-", "*", "/", "//", "%", "^", "**");
 
   /**
    * Beside one of these, a subquery predicate is only a part of the enclosing brackets' content.
@@ -49,6 +52,18 @@ final class ParserDefects {
   /** {@code x IN (y IN (query))} is parsed as {@code x IN (query)}, as are EXISTS and ANY. */
   boolean hasPredicateAsOnlyInItem() {
     return findBrackets(Set.of("in")).anyMatch(this::enclosesSubqueryPredicate);
+  }
+
+  /**
+   * Before {@code ~}, an arithmetic operator has a lower precedence than all others: {@code 1 + 5 *
+   * ~2} is parsed as {@code (1 + 5) * ~2}. Before a string, {@code * ~} selects columns by name.
+   */
+  boolean hasComplementAfterArithmeticOperator() {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(index ->
+            getWord(index).equals("~")
+                && ARITHMETIC_OPERATORS.contains(getWord(index - 1))
+                && !getWord(index + 1).startsWith("'"));
   }
 
   private boolean isBodyWithOwnClause(int startIndex) {

@@ -14,12 +14,15 @@ final class PlanGuard {
   private static final Pattern UNNEST_TOKEN = Pattern.compile("(?i)\"?un(?:nest|list)\"?\\s*");
 
   private final CorrectionMacros macros = new CorrectionMacros();
+  private final ZonedSeriesGuard series = new ZonedSeriesGuard();
   private final boolean hasUnnest;
+  private boolean hasStructUnnest;
   private boolean hasStringCast;
   private boolean allowsRangeJoins = true;
 
   private PlanGuard(List<String> tokens) {
     hasUnnest = tokens.stream().anyMatch(UNNEST_TOKEN.asMatchPredicate());
+    macros.recordTokens(tokens);
   }
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
@@ -36,6 +39,9 @@ final class PlanGuard {
       }
       throw e;
     }
+    if (guard.hasStructUnnest) {
+      UnnestDefects.checkSortKeys(StatementGuard.parseQueries(session, String.join("", probe)));
+    }
     if (guard.hasStringCast) {
       // A plan does not tell which casts are explicit.
       BoundPlan.visitObjects(
@@ -50,14 +56,18 @@ final class PlanGuard {
       OptimizerSettings.disableRangeJoins(session);
     }
     guard.macros.createMacros(session);
+    guard.series.createMacros(session);
   }
 
   private void inspectNode(JsonNode node) {
     ImplicitCasts.refuseRoundedConstants(node);
     DefectGuard.checkZonedCast(node);
+    DefectGuard.checkCollatedCall(node);
+    series.recordCall(node);
     macros.recordCall(node);
     if (hasUnnest) {
       UnnestDefects.checkOperator(node);
+      hasStructUnnest |= UnnestDefects.isExpandedField(node);
     }
     hasStringCast |= ImplicitCasts.isStringCast(node) || ImplicitCasts.isMixedSetOperation(node);
     allowsRangeJoins &= OptimizerSettings.allowsRangeJoin(node);

@@ -6,7 +6,6 @@ import static io.foldlake.sql.DuckDb.getLong;
 import static io.foldlake.sql.NativeBuffer.MEMORY;
 
 import io.foldlake.sql.DuckDb.Handle;
-import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 
@@ -55,15 +54,7 @@ final class ZonedNanosecondCasts {
 
   private static void castVector(long info, long context, boolean roundsAgain) {
     long factory = getLong("context_get_factory", context);
-    long type = DuckDb.getType(factory, "TIMESTAMPTZ");
-    try (Arena arena = Arena.ofConfined();
-        Handle chunk =
-            createHandle(
-                "data_chunk",
-                "data_chunk_create",
-                factory,
-                arena.allocateFrom(ValueLayout.JAVA_LONG, type).address(),
-                1)) {
+    try (Handle chunk = DuckDb.createChunk(factory, "TIMESTAMPTZ")) {
       long mode = getLong("cast_function_exec_get_mode", info);
       long input = getLong("cast_function_exec_get_input", info);
       long intermediate = getLong("data_chunk_get_vector", chunk.address(), 0);

@@ -58,6 +58,20 @@ class DefectGuardTest {
           SELECT %s FROM range(10) t(x) | quantile_cont(x, 0.25 ORDER BY -x DESC) | percentile_cont(0.25) WITHIN GROUP (ORDER BY x) | 2.25
           SELECT %s FROM range(10) t(x) | quantile_disc(x, 0.25 ORDER BY -x DESC) | percentile_disc(0.25) WITHIN GROUP (ORDER BY x) | 2
           SELECT false %s (1 = ANY ([2, 3])) | IN | = | true
+          SELECT ends_with(%s, 'c') FROM (SELECT 'ABC' COLLATE NOCASE AS s) | s | lower(s) COLLATE C | true
+          SELECT prefix('abc', %s) FROM (SELECT 'A' COLLATE NOCASE AS s) | trim(s) | lower(s) COLLATE C | true
+          SELECT 5 * %s & 12 | ~ 2 | (~2) | 0
+          SELECT 1 + 5 * %s | /* comment */ ~2 | (~2) | -14
+          SELECT 6 & 5 - %s | ~2 | (~2) | 0
+          SELECT a FROM (%s ORDER BY s COLLATE NOCASE LIMIT 1) | SELECT unnest({'a': x, 'b': x}), s FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) | FROM (SELECT unnest({'a': x, 'b': x}), s FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s)) | 2
+          SELECT a FROM (SELECT unnest({'a': x, 'b': x}), lower(s) AS z FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY %s COLLATE NOCASE LIMIT 1) | Z | 3 | 2
+          SELECT a FROM (SELECT unnest({'a': x, 'b': x}), * EXCLUDE (x) FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY %s COLLATE NOCASE LIMIT 1) | s | 3 | 2
+          SELECT count(*) FROM (SELECT DISTINCT ON (%s COLLATE NOCASE) unnest({'a': x, 'b': x}), 'z' AS z FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s)) | z | 3 | 1
+          SELECT a FROM (SELECT unnest({'a': x, 'b': x}), t.s FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) UNION SELECT '4', '4', 'd' ORDER BY %s LIMIT 1) | t.s | s | 2
+          SELECT a FROM (SELECT unnest({'a': x, 'b': x}), s AS z FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) UNION ALL SELECT '4', '4', 'd' ORDER BY %s LIMIT 1) | s | z | 2
+          SELECT a FROM (SELECT '4' a, '4', 'd' UNION SELECT unnest({'a': x, 'b': x}), lower(s) FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY %s LIMIT 1) | lower(s) | 3 | 2
+          SET TimeZone = 'UTC'; SELECT day(min(d)) FROM (SELECT TIMESTAMPTZ '2024-03-01' AS t, INTERVAL '-1 month -1 second' AS i), %s | generate_series(t, t - INTERVAL 40 DAY, i) s(d) | (SELECT t + i * n AS d FROM range(2) r(n)) | 31
+          SET TimeZone = 'UTC'; SELECT day(%s) FROM (SELECT TIMESTAMPTZ '2024-03-01' AS t, INTERVAL '-1 month -1 second' AS i) | range(t, t - INTERVAL 40 DAY, i)[2] | t + i | 31
           """)
   void refusesWhatDuckDbGetsWrongAndRunsTheRemedy(
       String template, String construct, String remedy, String expectedValue) throws SQLException {
@@ -77,6 +91,13 @@ class DefectGuardTest {
           SELECT s ~ '(?:)abc' FROM unnest(['xabc']) t(s) => true
           SELECT s !~ '(?:)abc' FROM unnest(['xabc']) t(s) => false
           SELECT regex.regexp_matches('a.c(?i:' || ')', 's') FROM unnest(['abcx']) t(regex) => true
+          SELECT hex(strip_accents(s)) FROM unnest(['é' || chr(0) || chr(1) || chr(3) || 'é']) t(s) => 6500010365
+          SELECT length(strip_accents('é' || chr(0) || 'z')) => 3
+          SELECT hex(nfc_normalize('é' || chr(0) || 'e' || chr(769))) => C3A900C3A9
+          SELECT count(list_select(l, [2])[1].a) FROM (SELECT [{'a': range}] AS l FROM range(2)) => 0
+          SELECT count(array_select(l, [0])[1].a.b) + sum(array_select([7], [1])[1]) FROM (SELECT [{'a': {'b': range}}] AS l FROM range(2)) => 14
+          SELECT count(a) FROM (SELECT unnest(list_where([{'a': range}], [true, true]), recursive := true) FROM range(2)) => 2
+          SELECT count(list_zip(l, [1, 2])[2][1].a) + sum(list_zip(l, [1, 2], true)[1][1].a) FROM (SELECT [{'a': range}] AS l FROM range(3)) => 3
           SELECT json_merge_patch('5', '{"a": null}') => {}
           SELECT json_merge_patch('[1, 2]', '{"a": "b", "c": null}') => {"a":"b"}
           SELECT json_merge_patch(json_merge_patch('{}', '1', '{"a": {"b": null}}'), '{"c": 1}') => {"a":{},"c":1}
@@ -118,6 +139,21 @@ class DefectGuardTest {
           SELECT regexp_matches(s, 'abc|abc') FROM unnest(['abcx']) t(s) => true
           SELECT count(*) FROM unnest(['^(?:a)', '(?:b)', NULL]) t(string) WHERE regexp_matches('ba', string) => 1
           SELECT len(list_filter(['ab', 'c'], lambda string: regexp_matches(string, 'b'))) => 1
+          SELECT regexp_matches(s, 'a(?:b', 'l') FROM unnest(['xa(?:b']) t(s) => true
+          SELECT regexp_matches('XA(?:B', s, 'il') FROM unnest(['a(?:b']) t(s) => true
+          SELECT COLUMNS(lambda name: regexp_matches(name, 'B', 'i')) FROM (SELECT 'x' AS a, 2 AS b) WHERE regexp_matches(a, 'x') => 2
+          SELECT 13 & ~4 | ~ -2 => 9
+          SELECT strip_accents(s) = 'e' FROM (SELECT 'É' COLLATE NOCASE AS s) => true
+          SELECT strip_accents(s) FROM (SELECT 'É' COLLATE NOCASE AS s) => E
+          SELECT strip_accents(NULL) IS NULL => true
+          SELECT ends_with(s, 'c') FROM (SELECT 'abc' COLLATE de AS s) => true
+          SELECT list_select([{'a': range}, {'a': NULL}], [2, 1, 3])::VARCHAR FROM range(1) => [{'a': NULL}, {'a': 0}, NULL]
+          SELECT list_zip([{'a': range}], ['x', 'y'])::VARCHAR FROM range(1) => [({'a': 0}, x), (NULL, y)]
+          SELECT a FROM (SELECT unnest({'a': x, 'b': x}), s FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY t.s COLLATE NOCASE LIMIT 1) => 2
+          SELECT a FROM (SELECT s, unnest({'a': x, 'b': x}) FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY s COLLATE NOCASE LIMIT 1) => 2
+          SELECT unnest([x]), s, ({'a': x}).a AS a FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY s COLLATE NOCASE LIMIT 1 => 2
+          SELECT count(generate_series) FROM (SELECT now() AS t, INTERVAL '1 day 1 hour' AS i), generate_series(t, t + 2 * i, i), range(2) => 6
+          SELECT count(r.range) + max(len(range(1, 5, 2))) FROM (SELECT now() AS t, -INTERVAL 1 DAY AS i), range(t, t + 2 * i, i) r, range(0, 4, 2) s => 6
           SELECT json_merge_patch('{"a": null, "b": 1}', '{"b": null}') => {"a":null}
           SELECT json_merge_patch('{"a": 1}', NULL) IS NULL => true
           WITH t AS (FROM range(100)) SELECT count(DISTINCT t.range) FROM t USING SAMPLE 7 ROWS => 7
