@@ -1,6 +1,7 @@
 package io.foldlake.faulttests.blackbox;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,10 @@ sealed interface Event {
   /** A stream delivered a whole snapshot. {@code commitIds} is keyed by commit index. */
   record Delivered(
       ReaderId reader, long endMicros, long snapshotId, Digest digest, Map<Integer, Long> commitIds)
+      implements Observation {}
+
+  /** A subtask of the {@link RescalingJob} received a whole snapshot of {@code buckets}. */
+  record BucketsDelivered(List<Integer> buckets, long endMicros, long snapshotId, Digest digest)
       implements Observation {}
 
   /** A read at {@code position} got SNAPSHOT_EXPIRED, and the table then reported that floor. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.faulttests.blackbox.Violation.Kind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -257,11 +258,13 @@ final class HistoryChecker {
               Kind.STREAM_GAP,
               () -> delivery + " follows snapshot_id=" + position);
         }
+        case Event.BucketsDelivered _ -> {}
         case Event.Observation observation ->
             lastSnapshotId = Math.max(lastSnapshotId, observation.snapshotId());
         default -> {}
       }
     }
+    checkSubtasks(isComplete ? lastSnapshotId : 0);
     for (Map.Entry<Event.ReaderId, BitSet> entry : deliveredSnapshotIds.entrySet()) {
       int missingSnapshotId = entry.getValue().nextClearBit(1);
       if (isComplete && !entry.getKey().name().equals(Workload.UNREGISTERED_READER)) {
@@ -271,6 +274,24 @@ final class HistoryChecker {
             () -> entry.getKey() + " never got snapshot_id=" + missingSnapshotId);
       }
     }
+  }
+
+  private void checkSubtasks(long expectedPosition) {
+    long[] positions = new long[Workload.BUCKET_COUNT];
+    for (Event.BucketsDelivered delivery : selectEvents(Event.BucketsDelivered.class)) {
+      for (int bucket : delivery.buckets()) {
+        checkRule(
+            delivery.snapshotId() == positions[bucket] + 1,
+            Kind.STREAM_GAP,
+            () -> delivery + " follows snapshot_id=" + positions[bucket] + " of bucket=" + bucket);
+        positions[bucket] = delivery.snapshotId();
+      }
+    }
+    checkRule(
+        Arrays.stream(positions).allMatch(position -> position >= expectedPosition),
+        Kind.STREAM_GAP,
+        () ->
+            "The buckets of the rescaling job stopped at positions=" + Arrays.toString(positions));
   }
 
   private void checkContent() {
@@ -289,6 +310,12 @@ final class HistoryChecker {
         switch (observation) {
           case Event.Scanned scan ->
               checkDigest(model.scanRows(scan.amountBound()), scan.digest(), Kind.WRONG_SCAN, scan);
+          case Event.BucketsDelivered delivery ->
+              checkDigest(
+                  model.getChanges(delivery.buckets()),
+                  delivery.digest(),
+                  Kind.WRONG_CHANGES,
+                  delivery);
           case Event.LookedUp lookup ->
               checkDigest(
                   model.lookUpRows(lookup.lookupSeed()),

@@ -51,6 +51,10 @@ class HistoryCheckerTest {
     SKIPS_SNAPSHOT_IN_STREAM(Kind.STREAM_GAP),
     REPEATS_SNAPSHOT_IN_STREAM(Kind.STREAM_GAP),
     STALLS_STREAM(Kind.STREAM_GAP),
+    SENDS_CHANGE_TO_ANOTHER_SUBTASK(Kind.WRONG_CHANGES),
+    SKIPS_SNAPSHOT_AFTER_RESCALING(Kind.STREAM_GAP),
+    REPEATS_SNAPSHOT_AFTER_RESCALING(Kind.STREAM_GAP),
+    STALLS_SUBTASKS(Kind.STREAM_GAP),
     RESURRECTS_DELETED_ROW(Kind.WRONG_SCAN),
     SCANS_KEY_TWICE(Kind.WRONG_SCAN),
     LOOKS_UP_OLD_ROWS(Kind.WRONG_LOOKUP),
@@ -301,6 +305,37 @@ class HistoryCheckerTest {
       }
     }
     if (isActive(Defect.REPEATS_SNAPSHOT_IN_STREAM)) {
+      events.add(events.getLast());
+    }
+    deliverToSubtasks(changes);
+  }
+
+  /** The parallelism is the snapshot id, so the job rescales before every snapshot. */
+  private void deliverToSubtasks(List<Change> changes) {
+    if (isActive(Defect.SKIPS_SNAPSHOT_AFTER_RESCALING)
+        || (plantedDefect == Defect.STALLS_SUBTASKS && snapshotId >= DEFECTIVE_SNAPSHOT_ID)) {
+      return;
+    }
+    List<ChangeDigester> digesters =
+        Stream.generate(ChangeDigester::new).limit(snapshotId).toList();
+    for (Change change : changes) {
+      boolean isMisrouted =
+          isActive(Defect.SENDS_CHANGE_TO_ANOTHER_SUBTASK) && change.key() == WRITER_INDEX;
+      digesters
+          .get((ChangeDigester.getBucket(change.key()) + (isMisrouted ? 1 : 0)) % snapshotId)
+          .addChange(
+              change.kind(), change.key(), change.version(), snapshotId, change.commitIndex());
+    }
+    for (int subtask = 0; subtask < snapshotId; subtask++) {
+      List<Integer> buckets =
+          Stream.iterate(
+                  subtask, bucket -> bucket < Workload.BUCKET_COUNT, bucket -> bucket + snapshotId)
+              .toList();
+      events.add(
+          new Event.BucketsDelivered(
+              buckets, ++timeMicros, snapshotId, digesters.get(subtask).getDigest()));
+    }
+    if (isActive(Defect.REPEATS_SNAPSHOT_AFTER_RESCALING)) {
       events.add(events.getLast());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +22,8 @@ final class TableModel {
 
   /** Of a row, with null as 0; under the version rule also of the last delete. */
   private final long[] numberByKey;
+
+  private ChangeDigester changes = new ChangeDigester();
 
   TableModel(Traffic traffic) {
     this.traffic = traffic;
@@ -51,7 +54,7 @@ final class TableModel {
       }
       commits.put(index, () -> applyRestore(restore));
     }
-    ChangeDigester changes = new ChangeDigester();
+    changes = new ChangeDigester();
     commits.forEach((commitIndex, commit) -> {
       commit
           .get()
@@ -68,6 +71,11 @@ final class TableModel {
           });
     });
     return changes.getDigest();
+  }
+
+  /** Returns the changes of {@code buckets} in the last applied snapshot. */
+  Digest getChanges(List<Integer> buckets) {
+    return changes.getDigest(buckets);
   }
 
   /** Returns the previous row id of each written key. */

@@ -21,6 +21,7 @@ final class Workload implements AutoCloseable {
   /** The writers whose acknowledgements measure outages: they retry and never crash. */
   static final List<Integer> STEADY_WRITER_INDEXES = List.of(1, 2, 3);
 
+  static final int BUCKET_COUNT = 16;
   static final String FOLLOWING_READER = "following";
   static final String LAGGING_READER = "lagging";
   static final String UNREGISTERED_READER = "unregistered";
@@ -47,7 +48,7 @@ final class Workload implements AutoCloseable {
             "fault_test_" + System.currentTimeMillis(),
             ArrowRows.TABLE_SCHEMA,
             List.of("id"),
-            16,
+            BUCKET_COUNT,
             tableOptions);
     context = new ClientContext(options, history, table);
     // Loaded before any fault, since the stock writers read it.
@@ -58,6 +59,7 @@ final class Workload implements AutoCloseable {
     startStreamClients("split", 3, Behavior.CRASHING, true);
     startStreamClients(LAGGING_READER, 1, Behavior.LAGGING, false);
     startStreamClients(UNREGISTERED_READER, 1, Behavior.UNREGISTERED, false);
+    streamThreads.add(startThread(RescalingJob.NAME, new RescalingJob(context)::runJob));
     startLoop("filtered stream", 0, new FilteredStreamClient(context)::foldChanges);
     new RetryingWriter(context, Traffic.PRELOAD_WRITER_INDEX, 1, false)
         .preloadTable(context.traffic.getPreloadCommitCount());
