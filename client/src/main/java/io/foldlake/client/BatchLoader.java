@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -18,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchLoader implements AutoCloseable {
   /** Not the common pool, which the application can block. Its idle threads end. */
-  private static final Executor DECODING_THREADS = new ForkJoinPool();
+  private static final Executor DECODING_THREADS =
+      new ForkJoinPool(
+          Runtime.getRuntime().availableProcessors(),
+          BatchLoader::createDecodingThread,
+          null,
+          false);
 
   private final BufferAllocator allocator;
   private final BatchDecoder decoder;
@@ -31,6 +37,12 @@ final class BatchLoader implements AutoCloseable {
   BatchLoader(BufferAllocator allocator) {
     this.allocator = allocator;
     this.decoder = new BatchDecoder(allocator);
+  }
+
+  private static ForkJoinWorkerThread createDecodingThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("foldlake-client-decoder");
+    return thread;
   }
 
   /**

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete whether every request was answered and every reader reached the last snapshot
  * @param finalRows the summary of the table after the last change, or null if its scan failed
  * @param cpuSeconds the driver's own CPU time during the measurement
+ * @param clientCpuSeconds the part of that in the client library
  * @param clockDriftMicros how far the driver's clock moved against driver 0's during the run
  */
 record DriverResult(
@@ -51,6 +52,7 @@ record DriverResult(
     boolean isComplete,
     @Nullable RowSummary finalRows,
     double cpuSeconds,
+    double clientCpuSeconds,
     long clockDriftMicros,
     List<String> violations) {
 
@@ -84,6 +86,7 @@ record DriverResult(
         parts.stream().allMatch(DriverResult::isComplete),
         finalRows.size() == parts.size() ? RowSummary.mergeSummaries(finalRows) : null,
         parts.stream().mapToDouble(DriverResult::cpuSeconds).sum(),
+        parts.stream().mapToDouble(DriverResult::clientCpuSeconds).sum(),
         parts.stream().mapToLong(part -> Math.abs(part.clockDriftMicros)).max().orElseThrow(),
         concatenateLists(parts, DriverResult::violations));
   }

@@ -118,6 +118,7 @@ final class RunAnalysis {
     report.putNumber("server_cores", cpuSeconds / schedule.durationSeconds());
     report.putNumber("driver_cores", result.cpuSeconds() / schedule.durationSeconds());
     report.putNumber("driver_cpu_us_per_change", result.cpuSeconds() * 1e6 / changeCount);
+    report.putNumber("client_cpu_us_per_change", result.clientCpuSeconds() * 1e6 / changeCount);
     report.putNumber(
         "snapshots_per_second",
         monitor.snapshotId.getIncrease(start, end) / schedule.durationSeconds());

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+import io.foldlake.benchmarks.metrics.ClientCpuMeter;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.BucketChecker;
 import io.foldlake.benchmarks.verification.ChangelogAudit;
@@ -66,7 +67,8 @@ final class StreamReader {
                 .withColumns(projection.columns())
                 .withBuckets(buckets))) {
       while (reader.getPosition() < endSnapshotId) {
-        ChangelogBatch batch = reader.readBatch(END_CHECK_INTERVAL);
+        ChangelogBatch batch =
+            ClientCpuMeter.INSTANCE.measureCall(() -> reader.readBatch(END_CHECK_INTERVAL));
         if (batch == null) {
           continue;
         }

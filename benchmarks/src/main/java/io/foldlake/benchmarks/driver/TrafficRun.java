@@ -2,6 +2,7 @@ package io.foldlake.benchmarks.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.benchmarks.metrics.ClientCpuMeter;
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.metrics.SampleSeries;
@@ -63,6 +64,7 @@ final class TrafficRun implements AutoCloseable {
   private final List<CompletableFuture<Void>> requestTasks = new ArrayList<>();
   private final List<CompletableFuture<Void>> readerTasks = new ArrayList<>();
   private final SampleSeries cpuSeconds = new SampleSeries();
+  private final SampleSeries clientCpuSeconds = new SampleSeries();
   private volatile double catchUpSecond = Double.NaN;
 
   /** Opens the clients and registers the consumers. */
@@ -291,6 +293,8 @@ final class TrafficRun implements AutoCloseable {
         finalRows,
         cpuSeconds.getIncrease(
             workload.schedule().warmupSeconds(), workload.schedule().getEndSecond()),
+        clientCpuSeconds.getIncrease(
+            workload.schedule().warmupSeconds(), workload.schedule().getEndSecond()),
         clockDriftMicros,
         context.violations().getMessages());
   }
@@ -305,6 +309,8 @@ final class TrafficRun implements AutoCloseable {
           (double)
                   ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
               / 1000);
+      clientCpuSeconds.addSample(
+          (double) clock.getElapsedMicros() / 1e6, ClientCpuMeter.INSTANCE.sampleCpuSeconds());
       if (!pausedReaders.isEmpty()
           && second > workload.readers().pauseSeconds()
           && Double.isNaN(catchUpSecond)

@@ -332,6 +332,7 @@ class VerificationTest {
             summarizeTable(),
             0,
             0,
+            0,
             violations.getMessages());
     DriverResult received =
         Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(result), DriverResult.class);
