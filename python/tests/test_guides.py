@@ -33,6 +33,7 @@ def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
     [
         "using/import-export.md",
         "using/merge-rules.md",
+        "using/row-ttl.md",
         "using/schema-changes.md",
         "using/tags-and-restore.md",
     ],

@@ -50,4 +50,8 @@ public final class ServerCounters {
     counters.forEach((name, counter) -> counts.put(name, counter.sum()));
     return counts;
   }
+
+  public void recordExpiredRows(int rowCount) {
+    addCount("expired_rows", rowCount);
+  }
 }

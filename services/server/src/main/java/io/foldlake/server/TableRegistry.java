@@ -91,6 +91,10 @@ public final class TableRegistry {
     return assignment == null ? defaultName : assignment.tableName();
   }
 
+  List<LocalTable> listTables() {
+    return List.copyOf(tables.values());
+  }
+
   MetadataCache getMetadata() {
     return metadata;
   }

@@ -51,15 +51,17 @@ public final class TableServer implements AutoCloseable {
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
     context.transport().register(RoundHistory.SUMMARIZE, counters.getRounds()::summarizeRounds);
+    var rowExpiry = new RowExpirySchedule(context, registry, tableService, counters);
     periodicTasks =
         List.of(
             new PeriodicTask(
                 context.scheduler(),
-                "release dropped tables and idle cursors",
+                "release dropped tables and idle cursors, and expire rows",
                 CLEANUP_INTERVAL,
                 () -> {
                   scans.releaseIdleCursors();
                   releaseDroppedTables();
+                  rowExpiry.startDuePasses();
                 }),
             new PeriodicTask(
                 context.scheduler(),

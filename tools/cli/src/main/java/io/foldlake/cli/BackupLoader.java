@@ -69,8 +69,8 @@ final class BackupLoader {
     if (hasWriters) {
       verifyFile(BackupManifest.getWritersPath(directory), manifest.writers());
     }
-    Table table =
-        new BackupTarget(client, manifest).openTable(tableName, readSchema(PartKind.ROWS));
+    var target = new BackupTarget(client, manifest);
+    Table table = target.openTable(tableName, readSchema(PartKind.ROWS));
     Map<PartKind, RowDigest> digests = new EnumMap<>(PartKind.class);
     for (PartKind kind : PartKind.values()) {
       if (!manifest.getParts(kind).isEmpty()) {
@@ -102,6 +102,7 @@ final class BackupLoader {
       if (table.listTags().stream().noneMatch(tag -> tag.tag().equals(manifest.tag()))) {
         table.createTag(manifest.tag(), table.createPosition(snapshotId));
       }
+      target.enableRowTtl(table);
       return snapshotId;
     }
   }

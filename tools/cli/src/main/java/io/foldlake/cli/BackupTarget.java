@@ -22,6 +22,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class BackupTarget {
   private static final int RANDOM_DIGIT_COUNT = 10;
   private static final int TABLE_ID_DIGIT_COUNT = 16;
+  private static final List<String> TTL_OPTIONS = List.of("row_ttl", "row_ttl_column");
 
   private final FoldlakeClient client;
   private final BackupManifest manifest;
@@ -35,6 +36,7 @@ final class BackupTarget {
   Table openTable(String tableName, Schema schema) {
     List<Field> initialFields = new ArrayList<>(schema.getFields());
     Map<String, String> initialOptions = new HashMap<>(manifest.options());
+    TTL_OPTIONS.forEach(initialOptions::remove);
     List<TableChange> changes = new ArrayList<>();
     for (BackupManifest.AddedColumn column : manifest.addedColumns()) {
       initialFields.removeIf(field -> field.getName().equals(column.name()));
@@ -50,6 +52,18 @@ final class BackupTarget {
       table.alterTable(changes);
     }
     return table;
+  }
+
+  /** Sets the backup's row TTL, which would otherwise delete rows before they are verified. */
+  void enableRowTtl(Table table) {
+    List<TableChange> changes =
+        manifest.options().entrySet().stream()
+            .filter(option -> TTL_OPTIONS.contains(option.getKey()))
+            .map(option -> TableChange.setOption(option.getKey(), option.getValue()))
+            .toList();
+    if (!changes.isEmpty()) {
+      table.alterTable(changes);
+    }
   }
 
   private Table createOrOpenTable(String tableName, Schema schema, Map<String, String> options) {

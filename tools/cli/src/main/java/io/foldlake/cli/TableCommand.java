@@ -175,7 +175,10 @@ final class TableCommand {
     }
   }
 
-  @Command(name = "expire", description = "Delete the snapshots and changes past retention now.")
+  @Command(
+      name = "expire",
+      description =
+          "Delete the snapshots and changes past retention, and the rows past row_ttl, now.")
   static final class Expire extends SingleTableCommand {
     @Option(
         names = "--release-iceberg-pins",

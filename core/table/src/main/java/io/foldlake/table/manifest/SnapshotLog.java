@@ -8,6 +8,7 @@ import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.RowTtl;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.metadata.SortedRun;
@@ -44,6 +45,7 @@ public final class SnapshotLog {
   private final CheckpointWriter checkpointWriter;
   private final LoggedSnapshot initialSnapshot;
   private final AtomicLong attemptCount = new AtomicLong();
+  private volatile @Nullable RowTtl rowTtl;
 
   /** Creates a log with a cache of its own, for a task that soon discards it. */
   public SnapshotLog(
@@ -110,7 +112,14 @@ public final class SnapshotLog {
 
   /** As {@link #loadSnapshot}, for a published head, which is then cheap to load again. */
   public Snapshot loadHead(@Nullable String manifestName) {
-    return manifestName == null ? initialSnapshot : loader.loadHead(manifestName);
+    Snapshot head = manifestName == null ? initialSnapshot : loader.loadHead(manifestName);
+    rowTtl = head.getDefinition().options().rowTtl();
+    return head;
+  }
+
+  /** Returns the row TTL of the last result of {@link #loadHead}, also after its eviction. */
+  public @Nullable RowTtl findRowTtl() {
+    return rowTtl;
   }
 
   /**

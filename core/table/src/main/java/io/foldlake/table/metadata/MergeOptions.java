@@ -107,7 +107,7 @@ public record MergeOptions(
     return constants[values.indexOf(value)];
   }
 
-  private static String formatValue(Enum<?> constant) {
+  static String formatValue(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
@@ -147,13 +147,16 @@ public record MergeOptions(
     });
   }
 
-  private static ColumnType.Kind getValueKind(TableSchema schema, String column, String option) {
-    int index;
+  static int getColumnIndex(TableSchema schema, String column, String option) {
     try {
-      index = schema.getColumnIndex(column);
+      return schema.getColumnIndex(column);
     } catch (FoldlakeException e) {
       throw new FoldlakeException(e.getCode(), "option " + option + ": " + e.getDetail(), e);
     }
+  }
+
+  private static ColumnType.Kind getValueKind(TableSchema schema, String column, String option) {
+    int index = getColumnIndex(schema, column, option);
     if (schema.keyIndexes().contains(index)) {
       throw FoldlakeException.invalidArgument("option %s names a primary_key column", option);
     }
@@ -196,7 +199,7 @@ public record MergeOptions(
     return new MergeOptions(rule, newVersionColumn, newAggregates);
   }
 
-  private static @Nullable String findName(String name, TableSchema source, TableSchema target) {
+  static @Nullable String findName(String name, TableSchema source, TableSchema target) {
     int fieldId = source.columns().get(source.getColumnIndex(name)).fieldId();
     return target.columns().stream()
         .filter(column -> column.fieldId() == fieldId)

@@ -84,6 +84,13 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
       }
     }
     TableOptions baseOptions = base.options().followColumns(base.schema(), schema);
+    RowTtl ttl = base.options().rowTtl();
+    if (ttl != null
+        && baseOptions.rowTtl() == null
+        && !options.containsKey(RowTtl.DURATION_OPTION)) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s is the row_ttl_column; set row_ttl=none to drop it", ttl.column());
+    }
     Map<String, String> mergedOptions = baseOptions.formatOptions();
     mergedOptions.putAll(options);
     TableOptions newOptions = TableOptions.parseOptions(mergedOptions);

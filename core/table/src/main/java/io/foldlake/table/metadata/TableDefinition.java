@@ -36,6 +36,9 @@ public record TableDefinition(
     validateColumns(schema.columns());
     validatePrimaryKey(schema);
     options.merge().validateColumns(schema);
+    if (options.rowTtl() != null) {
+      options.rowTtl().validateColumn(schema);
+    }
   }
 
   /** Creates the definition of a new table. */

@@ -3,6 +3,7 @@ package io.foldlake.table.metadata;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The validated options of a table. */
 public record TableOptions(
@@ -19,7 +21,8 @@ public record TableOptions(
     long consumerMaxLagMillis,
     long writerRetentionMillis,
     int maxSortedRuns,
-    MergeOptions merge) {
+    MergeOptions merge,
+    @Nullable RowTtl rowTtl) {
   public static final int MIN_SORTED_RUNS_LIMIT = 4;
   public static final int MAX_SORTED_RUNS_LIMIT = 256;
 
@@ -48,13 +51,16 @@ public record TableOptions(
   public static TableOptions parseOptions(Map<String, String> options) {
     Map<String, String> values = new TreeMap<>(DEFAULTS);
     options.forEach((name, value) -> {
-      if (!MergeOptions.isMergeOption(name) && values.put(name, value) == null) {
+      if (!MergeOptions.isMergeOption(name)
+          && !RowTtl.OPTION_NAMES.contains(name)
+          && values.put(name, value) == null) {
         throw new FoldlakeException(
             ErrorCode.INVALID_ARGUMENT,
             "unknown option=%s; options=%s"
                 .formatted(
                     name,
-                    Stream.concat(DEFAULTS.keySet().stream(), MergeOptions.OPTION_NAMES.stream())
+                    Stream.of(DEFAULTS.keySet(), MergeOptions.OPTION_NAMES, RowTtl.OPTION_NAMES)
+                        .flatMap(Collection::stream)
                         .toList()));
       }
     });
@@ -64,10 +70,11 @@ public record TableOptions(
         parseMillis(values, "consumer_max_lag"),
         parseMillis(values, "writer_retention"),
         parseMaxSortedRuns(String.valueOf(values.get("max_sorted_runs"))),
-        MergeOptions.parseOptions(options));
+        MergeOptions.parseOptions(options),
+        RowTtl.parseOptions(options));
   }
 
-  private static long parseMillis(Map<String, String> values, String name) {
+  static long parseMillis(Map<String, String> values, String name) {
     Matcher matcher = DURATION.matcher(String.valueOf(values.get(name)));
     if (matcher.matches()) {
       long count = Long.parseLong(matcher.group(1));
@@ -103,7 +110,8 @@ public record TableOptions(
         consumerMaxLagMillis,
         writerRetentionMillis,
         maxSortedRuns,
-        merge.followColumns(source, target));
+        merge.followColumns(source, target),
+        rowTtl == null ? null : rowTtl.followColumn(source, target));
   }
 
   /** Returns the number of runs from which the commits to a bucket are paced. */
@@ -121,6 +129,10 @@ public record TableOptions(
             "consumer_max_lag", formatDuration(consumerMaxLagMillis),
             "writer_retention", formatDuration(writerRetentionMillis),
             "max_sorted_runs", Integer.toString(maxSortedRuns)));
+    if (rowTtl != null) {
+      options.put(RowTtl.DURATION_OPTION, formatDuration(rowTtl.durationMillis()));
+      options.put(RowTtl.COLUMN_OPTION, rowTtl.column());
+    }
     return options;
   }
 

@@ -5,6 +5,7 @@ import io.foldlake.store.ObjectStore;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.RowTtl;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableOptions;
 import java.nio.charset.StandardCharsets;
@@ -112,9 +113,9 @@ public final class GarbageCollector {
   }
 
   /**
-   * Returns the cluster time at which an idle table should expire snapshots next, or {@code
-   * Long.MAX_VALUE} if both floors are at the head. It is up to an eighth of the retention after
-   * the first snapshot can expire, so that few passes cover a burst of commits.
+   * Returns the cluster time at which an idle table should expire snapshots or rows next, or {@code
+   * Long.MAX_VALUE} if nothing can expire. It is up to an eighth of the retention after the first
+   * snapshot can expire, so that few passes cover a burst of commits.
    *
    * @param isChangelogHeld whether a consumer is at the changelog floor
    */
@@ -122,11 +123,21 @@ public final class GarbageCollector {
       Retention retention, PublicationTimes times, boolean isChangelogHeld, long nowMillis) {
     Snapshot head = retention.head();
     TableOptions options = head.getDefinition().options();
-    long expiryMillis = Long.MAX_VALUE;
+    RowTtl ttl = options.rowTtl();
+    long expiryMillis =
+        ttl == null || head.countLiveRows() == 0
+            ? Long.MAX_VALUE
+            : nowMillis + ttl.getPassIntervalMillis();
     if (retention.snapshotFloor() < head.getSnapshotId()) {
       expiryMillis =
-          computeExpiryMillis(
-              head, times, retention.snapshotFloor(), options.snapshotRetentionMillis(), nowMillis);
+          Math.min(
+              expiryMillis,
+              computeExpiryMillis(
+                  head,
+                  times,
+                  retention.snapshotFloor(),
+                  options.snapshotRetentionMillis(),
+                  nowMillis));
     }
     if (retention.changelogFloor() < retention.snapshotFloor()) {
       long retentionMillis =

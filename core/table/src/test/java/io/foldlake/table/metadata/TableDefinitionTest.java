@@ -54,7 +54,8 @@ class TableDefinitionTest {
                 7 * 86_400_000L,
                 30 * 86_400_000L,
                 32,
-                MergeOptions.DEFAULT));
+                MergeOptions.DEFAULT,
+                null));
   }
 
   @ParameterizedTest

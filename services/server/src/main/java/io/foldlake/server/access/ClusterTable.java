@@ -17,6 +17,7 @@ import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.PlanResults;
+import io.foldlake.server.api.RowExpiry;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.committer.CommitterChoice;
@@ -304,6 +305,9 @@ final class ClusterTable implements TableHandle {
   @Override
   public void expireSnapshots() {
     runMaintenance(CommitterProtocol.MaintenanceTask.EXPIRE);
+    if (getDefinition().options().rowTtl() != null) {
+      RowExpiry.expireRows(this, commitTarget.counters()::recordExpiredRows);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.foldlake.server.access;
 
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
@@ -64,6 +65,7 @@ final class DistributedScan implements PlanResults {
   private final Scheduler scheduler;
   private final Target target;
   private final ScanPlan plan;
+  private final RpcMethod<ReadRequest, ReadResponse> readMethod;
   private final Semaphore resultBytes = new Semaphore(RESULT_BUDGET_BYTES, true);
   private final Queue<QueuedResult> results = new ArrayDeque<>();
   private CompletableFuture<Void> change = new CompletableFuture<>();
@@ -79,6 +81,10 @@ final class DistributedScan implements PlanResults {
     this.scheduler = context.scheduler();
     this.target = target;
     this.plan = plan;
+    readMethod =
+        scheduler.getWorkClass() == WorkClass.BACKGROUND
+            ? ScanProtocol.READ_IN_BACKGROUND
+            : ScanProtocol.READ;
   }
 
   /** Starts at most {@code maxStreamsPerOwner} streams for each owner. */
@@ -108,7 +114,8 @@ final class DistributedScan implements PlanResults {
     synchronized (this) {
       runningStreamCount = streams.size();
     }
-    streams.forEach(stream -> scheduler.execute(WorkClass.BULK, () -> stream.readResults(false)));
+    streams.forEach(
+        stream -> scheduler.execute(readMethod.workClass(), () -> stream.readResults(false)));
   }
 
   private long getRowCount(int bucket) {
@@ -138,7 +145,7 @@ final class DistributedScan implements PlanResults {
             return null;
           }
           runningStreamCount++;
-          scheduler.execute(WorkClass.BULK, () -> stream.readResults(true));
+          scheduler.execute(readMethod.workClass(), () -> stream.readResults(true));
         }
         awaited = change;
       }
@@ -295,7 +302,7 @@ final class DistributedScan implements PlanResults {
     private ReadResponse awaitResponse(ReadRequest request, Duration timeout) {
       checkNotFailed();
       CompletableFuture<ReadResponse> response =
-          context.callNode(nodeId, ScanProtocol.READ, request, timeout);
+          context.callNode(nodeId, readMethod, request, timeout);
       while (!scheduler.await(response, POLL_INTERVAL)) {
         checkNotFailed();
         if (context.isSuspected(nodeId)) {

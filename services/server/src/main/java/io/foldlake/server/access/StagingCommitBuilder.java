@@ -106,7 +106,7 @@ final class StagingCommitBuilder implements CommitBuilder {
     if (baseSnapshotId < 0) {
       throw FoldlakeException.invalidArgument("base_snapshot_id=%d is negative", baseSnapshotId);
     }
-    condition = new CommitterProtocol.CommitCondition(baseSnapshotId, 0);
+    condition = new CommitterProtocol.CommitCondition(baseSnapshotId, 0, false);
   }
 
   @Override
@@ -115,7 +115,15 @@ final class StagingCommitBuilder implements CommitBuilder {
       throw new IllegalStateException("a hold needs a base snapshot and a writer id");
     }
     condition =
-        new CommitterProtocol.CommitCondition(condition.baseSnapshotId(), holdTime.toMillis());
+        new CommitterProtocol.CommitCondition(
+            condition.baseSnapshotId(), holdTime.toMillis(), condition.requiresSameDefinition());
+  }
+
+  @Override
+  public void requireSameDefinition() {
+    CommitterProtocol.CommitCondition current = requireNonNull(condition);
+    condition =
+        new CommitterProtocol.CommitCondition(current.baseSnapshotId(), current.holdMillis(), true);
   }
 
   @Override

@@ -64,6 +64,12 @@ public interface CommitBuilder extends AutoCloseable {
    */
   void holdWritersOnConflict(Duration holdTime);
 
+  /**
+   * Makes this commit fail with SCHEMA_CHANGED if the table was altered after its base. Follows
+   * {@link #setBaseSnapshot}.
+   */
+  void requireSameDefinition();
+
   /** Sets the text that is stored atomically with the rows. Throws INVALID_ARGUMENT. */
   void setSourcePosition(String sourcePosition);
 

@@ -187,7 +187,10 @@ public interface TableHandle {
   /** Merges what each bucket holds at the time of the call into one run. */
   void compactTable();
 
-  /** Raises the floors as far as the options allow, and deletes expired objects and orphans. */
+  /**
+   * Raises the floors as far as the options allow, and deletes expired objects, orphans and expired
+   * rows.
+   */
   void expireSnapshots();
 
   /**

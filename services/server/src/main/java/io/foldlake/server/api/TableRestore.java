@@ -313,20 +313,7 @@ public final class TableRestore {
   }
 
   private void appendDeletes(RowBatch keys, @Nullable Column versions) {
-    List<Column> columns = new ArrayList<>();
-    for (int index = 0; index < schema.columns().size(); index++) {
-      int keyIndex = schema.keyIndexes().indexOf(index);
-      columns.add(
-          keyIndex >= 0
-              ? keys.columns().get(keyIndex)
-              : Columns.createNulls(schema.columns().get(index).type(), keys.rowCount()));
-    }
-    if (versions != null) {
-      columns.set(versionIndex, versions);
-    }
-    BitSet deletes = new BitSet();
-    deletes.set(0, keys.rowCount());
-    commit.appendChanges(new ChangeBatch(new RowBatch(keys.rowCount(), columns), deletes));
+    commit.appendChanges(KeyBatches.createDeletes(schema, keys, versionIndex, versions));
   }
 
   /**

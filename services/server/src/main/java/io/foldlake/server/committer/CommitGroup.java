@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -505,6 +506,13 @@ final class CommitGroup {
           commit,
           ErrorCode.SNAPSHOT_NOT_FOUND,
           "after the latest snapshot_id=" + base.getSnapshotId());
+      return false;
+    }
+    long alterationId = base.getDefinition().history().snapshotId();
+    if (snapshotId < alterationId
+        && Objects.requireNonNull(commit.findCondition()).requiresSameDefinition()) {
+      refuseBase(
+          commit, ErrorCode.SCHEMA_CHANGED, "before the alteration in snapshot_id=" + alterationId);
       return false;
     }
     if (snapshotId < limits.state().snapshotFloor() && !limits.state().isSnapshotKept(snapshotId)) {

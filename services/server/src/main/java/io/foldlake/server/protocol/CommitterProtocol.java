@@ -165,8 +165,10 @@ public final class CommitterProtocol {
    * A commit applies its rows only if its keys have the same rows as in {@code baseSnapshotId}.
    *
    * @param holdMillis how long other commits wait for the writer's next one after a conflict
+   * @param requiresSameDefinition whether an alteration after the base refuses the commit
    */
-  public record CommitCondition(long baseSnapshotId, long holdMillis) {}
+  public record CommitCondition(
+      long baseSnapshotId, long holdMillis, boolean requiresSameDefinition) {}
 
   /**
    * A restore is published only if no rows were written after {@code baseSnapshotId}.

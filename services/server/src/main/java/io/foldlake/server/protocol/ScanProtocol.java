@@ -14,6 +14,9 @@ import io.foldlake.table.scan.ScanPosition;
 public final class ScanProtocol {
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
       new RpcMethod<>("scan.read", ReadRequest.class, ReadResponse.class, WorkClass.BULK);
+  public static final RpcMethod<ReadRequest, ReadResponse> READ_IN_BACKGROUND =
+      new RpcMethod<>(
+          "scan.readInBackground", ReadRequest.class, ReadResponse.class, WorkClass.BACKGROUND);
   public static final RpcMethod<CloseRequest, Empty> CLOSE =
       new RpcMethod<>("scan.close", CloseRequest.class, Empty.class, WorkClass.BULK);
 

@@ -77,6 +77,7 @@ public final class ScanService {
     budgetBytes = settings.cacheBytes() / 5;
     maxStateBytes = Math.min(budgetBytes / 5, 32 << 20);
     context.transport().register(ScanProtocol.READ, this::readResult);
+    context.transport().register(ScanProtocol.READ_IN_BACKGROUND, this::readResult);
     context.transport().register(ScanProtocol.CLOSE, request -> closeCursor(request.cursorId()));
   }
 
