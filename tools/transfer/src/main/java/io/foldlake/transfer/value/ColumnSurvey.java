@@ -89,19 +89,22 @@ public final class ColumnSurvey {
   }
 
   public void addValue(@Nullable String value) {
-    String text = value == null ? "" : value.strip();
+    if (value == null) {
+      return;
+    }
+    String text = value.strip();
     if (ValueParser.isNullText(text)) {
       hasNullWord |= !text.isEmpty();
       return;
     }
     if (keySpellings != null) {
-      keySpellings.addText(text);
+      keySpellings.addText(value);
     }
     hasValues = true;
     canBeBoolean =
         canBeBoolean && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
     if (canBeBoolean && keySpellings != null) {
-      booleanTexts.add(text);
+      booleanTexts.add(value);
     }
     hasAmbiguousDot = hasAmbiguousDot || NumberText.hasAmbiguousDot(text);
     if (!possibleMarks.isEmpty()) {
@@ -263,7 +266,8 @@ public final class ColumnSurvey {
   public ArrowType inferType(boolean hasStringValues) {
     boolean isKey = keySpellings != null;
     if (hasValues && !hasStringValues && canBeBoolean) {
-      long valueCount = booleanTexts.stream().map(Boolean::parseBoolean).distinct().count();
+      long valueCount =
+          booleanTexts.stream().map(String::strip).map(Boolean::parseBoolean).distinct().count();
       return isKey && (hasNullWord || valueCount < booleanTexts.size())
           ? ArrowType.Utf8.INSTANCE
           : ArrowType.Bool.INSTANCE;

@@ -3,6 +3,7 @@ package io.foldlake.transfer.value;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,12 +61,22 @@ final class KeySpellings {
   private final HashCounter[] readings = {new HashCounter(), new HashCounter()};
 
   private @Nullable String format;
+  private @Nullable List<String> padding;
   private boolean hasOneFormat = true;
   private int fractionLengthDivisor;
   private int maxTrailingZeroCount;
 
+  /** {@code text} includes the whitespace around the value, which a conversion removes. */
   void addText(String text) {
     texts.addText(text);
+    if (hasOneFormat) {
+      List<String> next =
+          List.of(
+              text.substring(0, text.length() - text.stripLeading().length()),
+              text.substring(text.stripTrailing().length()));
+      hasOneFormat = padding == null || padding.equals(next);
+      padding = next;
+    }
   }
 
   /** {@code number} is the reading of {@code text} in Java's syntax. */

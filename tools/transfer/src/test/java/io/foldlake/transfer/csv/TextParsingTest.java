@@ -241,7 +241,12 @@ class TextParsingTest {
     "true,TRUE,Utf8",
     "7.1.2027,25.12.2027,Date",
     "2024.1.1,2024.01.01,Utf8",
-    "2027-01-07T01:00+01:00,2027-01-07T00:00Z,Utf8"
+    "2027-01-07T01:00+01:00,2027-01-07T00:00Z,Utf8",
+    "1,' 1',Utf8",
+    "'1 ',' 1',Utf8",
+    "' 1','  2',Int",
+    "true,' true',Utf8",
+    "2027-01-07,'2027-01-07 ',Utf8"
   })
   void infersAKeyTypeThatMergesNoTexts(String first, String second, String expectedType)
       throws IOException {
@@ -260,7 +265,7 @@ class TextParsingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Int,1 000", "Timestamp,1970-01-01T00:00:00.5Z"})
+  @CsvSource({"Int,1 000", "Int,' 1'", "Timestamp,1970-01-01T00:00:00.5Z"})
   void findsASecondSpellingAmongMillionsOfKeys(String type, String secondSpelling) {
     ColumnSurvey survey = new ColumnSurvey(true, false, false);
     for (int index = 0; index < 2_200_000; index++) {
