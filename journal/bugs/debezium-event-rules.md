@@ -29,8 +29,17 @@ I had expected `integer[]` to be safe, and the null in `sequence` to identify an
 
 ## Not determined by any event
 
-A TOAST `numeric` in the double mode looks like a `float8` that was set to null. An empty table's snapshot has no event. A filtered snapshot before the first streamed
-commit looks like a whole one, unless the signal table's event is in the input. The manual gives the remedy for each.
+The first version accepted these inputs, and was silently wrong for one of their two readings.
+
+| Input | Rejected | Chosen |
+|---|---|---|
+| An insert that equals the stored row, and then a delete of its key | One flag for "this transaction changed a key": `d(1) c(2) c(5) d(5)` on a loaded table kept 5, and `c(1) d(1) c(2)` lost 1. Trusting every key change's insert: `1 -> 2 -> 3` on a table loaded with 2 keeps 2 | Each displaced row records its evidence. Two equal rows are separate only if the key change's delete found its row, or an update told them apart. Otherwise the delete is refused |
+| A snapshot that lacks a stored key | Deleting after an initial PostgreSQL snapshot, and watching the signal table: neither a `SELECT` override nor Kafka's partitions show in an event | No snapshot proves itself complete. Refuse unless `--missing-keys` is given |
+| A null for a double | Refusing only doubles with many digits: `0.1000000000000000055511151231257827` is stored as `0.1` | Refuse unless the schema or `--decimal-mode` excludes the double mode. This also stops a `float8` that was set to null, whose event is the same |
+| A default in an event without a schema | Refusing every changed double or binary value stops most ordinary streams | Refuse a short value that replaces a long one. A long default still passes |
+| A key change across partitions | Refusing every late insert with a null stops every partitioned topic | Match the halves by transaction and LSN in memory. A position of 1 KiB cannot hold them, so a restart between the halves still passes. Deletes with nulls are looked up again, 512 at a time; that cost was not measured |
+
+An empty table's snapshot has no event, so it is a limit of the contract.
 
 ## Cost
 

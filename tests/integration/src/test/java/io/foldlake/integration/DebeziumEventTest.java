@@ -55,7 +55,23 @@ abstract class DebeziumEventTest extends RunningClusterTest {
     return Files.write(Files.createTempFile(directory, "events", ""), events);
   }
 
+  /** Declares that the snapshots among {@code events} are complete. */
   FileImport.Result importEvents(Table table, List<String> events) throws IOException {
+    return importEvents(
+        table.getName(),
+        events,
+        new DebeziumOptions(
+            List.of(),
+            null,
+            false,
+            false,
+            null,
+            false,
+            DebeziumOptions.MissingKeyAction.DELETE,
+            DebeziumOptions.DEFAULT_PLACEHOLDER));
+  }
+
+  FileImport.Result importWithDefaults(Table table, List<String> events) throws IOException {
     return importEvents(table.getName(), events, new DebeziumOptions(List.of(), null));
   }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports the events of Debezium on PostgreSQL, and compares the table with the source table. */
@@ -170,7 +171,9 @@ class DebeziumPostgresTest extends DebeziumEventTest {
       killed.destroyForcibly().waitFor();
     }
     assertThat(table.describeTable().rowCount()).isEqualTo(2999);
-    runImport(table, events, "--source-table=stops");
+    assertThat(tryImport(table.getName(), "stops", events).errorOutput())
+        .contains("--missing-keys delete");
+    runImport(table, events, "--source-table=stops", "--missing-keys=delete");
     assertEqualsStops(table);
   }
 
@@ -187,6 +190,51 @@ class DebeziumPostgresTest extends DebeziumEventTest {
     assertThat(tryImport("blocking", "stops", events).errorOutput()).contains("--missing-keys");
     runImport(table, events, "--source-table=stops", "--missing-keys=keep");
     assertEqualsStops(table);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"double,true", "double,false", "precise,false"})
+  void refusesTheNullOrDefaultOfAnUnchangedToastValue(String decimalMode, boolean hasSchemas)
+      throws IOException {
+    String numericType = decimalMode.equals("double") ? "double" : "string";
+    String[][] cases = {
+      {"numeric", "NULL", numericType},
+      {"numeric", "7", numericType},
+      {"varbit", "B'101'", "binary"},
+      {"bytea", "'abc'", "binary"},
+      {"float8[]", "'{1}'", "string"},
+      {"polygon", "'((0,0),(1,1),(1,0))'", "string"}
+    };
+    StringBuilder script = new StringBuilder();
+    for (int index = 0; index < cases.length; index++) {
+      postgres.runScript(
+          """
+          CREATE TABLE defaults%d (id int PRIMARY KEY, value %s DEFAULT %s);
+          ALTER TABLE defaults%1$d ALTER value SET STORAGE EXTERNAL;
+          INSERT INTO defaults%1$d VALUES (1, %s);
+          """
+              .formatted(
+                  index, cases[index][0], cases[index][1], TOAST_VALUES.get(cases[index][0])));
+      script.append("UPDATE defaults%d SET id = 1;".formatted(index));
+    }
+    List<String> events =
+        captureEvents(
+            script.toString(),
+            "binary.handling.mode=base64",
+            "decimal.handling.mode=" + decimalMode,
+            "converter.schemas.enable=" + hasSchemas);
+    for (int index = 0; index < cases.length; index++) {
+      String table = "defaults" + index + decimalMode + hasSchemas;
+      cluster.runCommand(
+          "table",
+          "create",
+          table,
+          "--primary-key=id",
+          "--columns=id:int32,value:" + cases[index][2]);
+      var options = new DebeziumOptions(List.of("defaults" + index), null);
+      assertThatThrownBy(() -> importEvents(table, events, options), "table=%s", table)
+          .hasMessageContainingAll("column=value", "REPLICA IDENTITY FULL");
+    }
   }
 
   /** The source's value never changes, so each import must keep that of the snapshot. */

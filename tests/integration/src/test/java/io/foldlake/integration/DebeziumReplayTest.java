@@ -161,6 +161,23 @@ class DebeziumReplayTest extends DebeziumEventTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"021", "102", "120", "201", "210"})
+  void refusesAKeyChangeWithAnUnavailableValueAcrossPartitions(String eventIndexes)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRow(1, "a", "[1.5]");
+    Table table = createTable("halves" + eventIndexes);
+    importEvents(table, source.events);
+    source.changeKeys(id -> id + 1);
+    source.insertRows(9);
+    source.events.replaceAll(event -> event.replace(DebeziumOptions.DEFAULT_PLACEHOLDER, "a"));
+    List<String> input =
+        eventIndexes.chars().mapToObj(digit -> source.events.get(1 + digit - '0')).toList();
+    assertThatThrownBy(() -> importEvents(table, input))
+        .hasMessageContainingAll("column=weights", "REPLICA IDENTITY FULL");
+  }
+
   @Test
   void refusesToResumeAmongManyDuplicateKeys() throws IOException {
     DebeziumSource source = new DebeziumSource(true);

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A snapshot deletes the keys that it lacks only if it is known to have all rows of the source. */
+/**
+ * A snapshot deletes the keys that it lacks only if it is declared to have all rows of the source.
+ */
 class DebeziumSnapshotTest extends DebeziumEventTest {
   /** Returns a source whose events are the inserts of four keys, of which 2 is gone. */
   private static DebeziumSource createSourceWithLostDelete() {
@@ -65,11 +67,41 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
     DebeziumSource source = createSourceWithLostDelete();
     source.takeSnapshot();
     source.events.remove(omittedIndex);
-    source.readIncrementally(3);
-    source.insertRows(5);
     Table table = createTable("partial" + omittedIndex);
     assertThat(runImport(table, source.events)).contains("has deleted no key");
+    source.readIncrementally(3);
+    source.insertRows(5);
+    assertThatThrownBy(() -> importEvents(table, source.listEventsFrom(6)))
+        .hasMessageContainingAll("first or last row", "--missing-keys keep");
+    runImport(table, source.listEventsFrom(6), "--missing-keys=keep");
     assertThat(table.describeTable().rowCount()).isEqualTo(5);
+  }
+
+  /** The indexes are those of a filtered snapshot's rows, and of rows from several partitions. */
+  @ParameterizedTest
+  @ValueSource(strings = {"02", "021", "102", "120", "201", "210"})
+  void refusesMissingKeysByDefault(String readIndexes) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    Table table = createTable("undeclared" + readIndexes);
+    importWithDefaults(table, source.events);
+    source.takeSnapshot();
+    source.insertRows(5);
+    List<String> input =
+        (readIndexes + "3").chars().mapToObj(digit -> source.events.get(4 + digit - '0')).toList();
+    assertThatThrownBy(() -> importWithDefaults(table, input))
+        .hasMessageContaining("--missing-keys");
+    assertThat(table.describeTable().rowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void acceptsASecondSnapshotThatLacksNoKey() throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(1, 2, 3);
+    source.takeSnapshot();
+    source.deleteRow(2);
+    Table table = createTable("lacks_no_key");
+    importWithDefaults(table, source.events);
+    assertRows(table, source);
   }
 
   @ParameterizedTest
@@ -99,7 +131,7 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
         if (kind.equals("other_writer")) {
           commitRows(table, List.of(2, "other", 0, "[]"));
         }
-        assertThatThrownBy(() -> importEvents(table, source.events))
+        assertThatThrownBy(() -> importWithDefaults(table, source.events))
             .hasMessageContaining("--missing-keys");
         assertThat(table.describeTable().rowCount()).isEqualTo(4);
         runImport(table, source.listEventsFrom(start), "--missing-keys=" + action);

@@ -142,7 +142,7 @@ final class ImportCommand extends ClientCommand {
       names = "--missing-keys",
       paramLabel = "ACTION",
       description =
-          "delete or keep, for the keys that a snapshot of the source lacks. Default: by the events.")
+          "delete or keep, for the keys that a snapshot of the source lacks. Default: refuse them.")
   DebeziumOptions.@Nullable MissingKeyAction missingKeyAction;
 
   @Option(

@@ -34,10 +34,6 @@ public final class DebeziumReader implements Closeable {
     List<DebeziumEvent> events;
     do {
       events = readEvents();
-      if (events != null) {
-        events =
-            events.stream().dropWhile(event -> event.operation() == DebeziumEvent.SIGNAL).toList();
-      }
     } while (events != null && events.isEmpty());
     if (events == null || events.getFirst().fields().isEmpty()) {
       throw FoldlakeException.invalidArgument(
@@ -76,8 +72,6 @@ public final class DebeziumReader implements Closeable {
         }
         if (line.event() != null && sourceTables.selectEvent(line.event())) {
           events.add(line.event());
-        } else if (line.event() != null && line.event().isSnapshotSignal()) {
-          events.add(line.event().convertToSignal());
         }
       }
     } catch (FoldlakeException e) {

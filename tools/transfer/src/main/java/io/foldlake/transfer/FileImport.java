@@ -10,7 +10,6 @@ import io.foldlake.transfer.commit.ImportCommits;
 import io.foldlake.transfer.commit.PartialBatches;
 import io.foldlake.transfer.commit.ProgressListener;
 import io.foldlake.transfer.csv.CsvSource;
-import io.foldlake.transfer.debezium.DebeziumEvent;
 import io.foldlake.transfer.debezium.EventApplier;
 import io.foldlake.transfer.options.DebeziumOptions;
 import io.foldlake.transfer.options.FileFormat;
@@ -27,7 +26,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -168,22 +166,22 @@ public final class FileImport {
       throws IOException {
     ValueParser parser = ValueParser.createPlainParser(options.dateOrder(), options.decimalMark());
     EventApplier applier = null;
-    List<DebeziumEvent> waitingEvents = new ArrayList<>();
     for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
-      for (DebeziumEvent event : events) {
-        // The first change names the source table, whose position the applier continues from.
-        if (applier == null && event.operation() != DebeziumEvent.SIGNAL) {
-          applier =
-              new EventApplier(
-                  table, event.sourceTable(), debezium, parser, client.getAllocator(), target);
-        }
-        waitingEvents.add(event);
+      // The first change names the source table, whose position the applier continues from.
+      if (applier == null && !events.isEmpty()) {
+        applier =
+            new EventApplier(
+                table,
+                events.getFirst().sourceTable(),
+                debezium,
+                parser,
+                client.getAllocator(),
+                target);
       }
-      if (applier != null && waitingEvents.isEmpty()) {
+      if (applier != null && events.isEmpty()) {
         applier.handleIdleInput();
       } else if (applier != null) {
-        applier.applyEvents(waitingEvents);
-        waitingEvents.clear();
+        applier.applyEvents(events);
       }
       target.checkCommits();
       progress.reportProgress(target.getRowCount(), reader.getFraction());

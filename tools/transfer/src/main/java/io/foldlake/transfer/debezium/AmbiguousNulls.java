@@ -24,6 +24,12 @@ final class AmbiguousNulls {
   /** A bit string of this length has 24 bytes with its header. */
   private static final int MAX_INLINE_BIT_COUNT = 128;
 
+  /** A long {@code numeric} that is rounded to a double nearly always needs this many digits. */
+  private static final int MIN_ROUNDED_DIGIT_COUNT = 13;
+
+  /** The base64 length of an unscaled decimal of {@link #MIN_DIGIT_COUNT} digits. */
+  private static final int MIN_DECIMAL_BASE64_LENGTH = 20;
+
   private static final Pattern DECIMAL = Pattern.compile("-?\\d++(\\.\\d++)?");
   private static final Pattern BASE64 = Pattern.compile("[\\w+/-]++={0,2}");
 
@@ -41,6 +47,47 @@ final class AmbiguousNulls {
     return value.isNull()
         || value.isMissingNode()
         || (schema != null && value.equals(schema.get("default")));
+  }
+
+  /**
+   * Returns whether {@code value}, of an event without a schema, is a short number or bit string,
+   * as a default is. Debezium reads the default of no other type that lacks a placeholder.
+   */
+  static boolean canBeDefault(JsonNode value, ArrowType type) {
+    return switch (type) {
+      case ArrowType.FloatingPoint _ -> !isRoundedDouble(value.asText());
+      case ArrowType.Decimal _, ArrowType.Binary _ when value.isValueNode() ->
+          value.asText().length() < MIN_DECIMAL_BASE64_LENGTH;
+      default ->
+          value.has("scale") && value.path("value").asText().length() < MIN_DECIMAL_BASE64_LENGTH;
+    };
+  }
+
+  /** Returns whether {@code stored} can be a TOAST value for which a default is sent. */
+  static boolean canBecomeDefault(String stored, ArrowType type) {
+    return switch (type) {
+      case ArrowType.FloatingPoint _ -> isRoundedDouble(stored);
+      case ArrowType.Binary _ -> stored.length() > MAX_INLINE_BIT_COUNT / 6;
+      default -> isLongDecimal(stored);
+    };
+  }
+
+  /** Returns whether the event's schema leaves open that a double {@code field} is a numeric. */
+  static boolean canBeNumeric(DebeziumEvent event, String field) {
+    JsonNode schema = event.fields().get(field);
+    return schema == null
+        || (schema.path("type").asText().equals("double")
+            && !schema.at("/parameters/__debezium.source.column.type").asText().equals("FLOAT8")
+            && event.fields().values().stream()
+                .map(other -> other.path("name").asText())
+                .noneMatch(name ->
+                    name.equals(DebeziumTypes.CONNECT + "Decimal")
+                        || name.equals(DebeziumValues.VARIABLE_SCALE_DECIMAL)));
+  }
+
+  private static boolean isRoundedDouble(String text) {
+    return text.endsWith("Infinity")
+        || text.chars().filter(Character::isDigit).count() >= MIN_ROUNDED_DIGIT_COUNT;
   }
 
   /** Returns whether {@code stored} can be a TOAST value of a type without a placeholder. */

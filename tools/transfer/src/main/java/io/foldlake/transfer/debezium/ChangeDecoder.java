@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class ChangeDecoder {
   private final int[] keyIndexes;
   private final List<DebeziumValues> decoders;
   private final Placeholders placeholders;
+  private final boolean hasDecimalMode;
   private final Map<String, Integer> indexesByField = new ConcurrentHashMap<>();
 
   ChangeDecoder(Table table, DebeziumOptions options) {
@@ -33,6 +35,7 @@ final class ChangeDecoder {
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
     decoders = columns.stream().map(column -> new DebeziumValues(column, options)).toList();
     placeholders = new Placeholders(options.placeholder());
+    hasDecimalMode = options.decimalMode() != null;
   }
 
   BitSet getKeyColumns() {
@@ -89,11 +92,7 @@ final class ChangeDecoder {
       } else if (kind != Kind.DELETE || isKeyColumn(index)) {
         values[index] = decodeValue(event, field, index);
       }
-      JsonNode schema = event.fields().get(name);
-      if (canLackValues
-          && AmbiguousNulls.canBeAbsent(field.getValue(), schema)
-          && AmbiguousNulls.canBeAbsent(event.before().path(name), schema)
-          && !isKeyColumn(index)) {
+      if (canLackValues && canBeAbsent(event, kind, field, index) && !isKeyColumn(index)) {
         absentFields.add(name);
       }
     }
@@ -101,6 +100,17 @@ final class ChangeDecoder {
     Arrays.setAll(key, index -> values[keyIndexes[index]]);
     return new DebeziumChange(
         event, kind, Arrays.asList(key), values, unavailableColumns, absentFields);
+  }
+
+  private boolean canBeAbsent(
+      DebeziumEvent event, Kind kind, Map.Entry<String, JsonNode> field, int index) {
+    JsonNode schema = event.fields().get(field.getKey());
+    if (schema == null && !field.getValue().isNull()) {
+      return (kind == Kind.DELETE || !event.before().isObject())
+          && AmbiguousNulls.canBeDefault(field.getValue(), columns.get(index).getType());
+    }
+    return AmbiguousNulls.canBeAbsent(field.getValue(), schema)
+        && AmbiguousNulls.canBeAbsent(event.before().path(field.getKey()), schema);
   }
 
   /** Returns the values of the event's {@code before}. Throws INVALID_ARGUMENT. */
@@ -123,12 +133,47 @@ final class ChangeDecoder {
       String stored = oldRow == null ? null : oldRow[index];
       if (stored != null
           && !stored.equals(change.values()[index])
-          && AmbiguousNulls.canLackPlaceholder(
-              stored, change.event().fields().get(field), columns.get(index).getType())) {
+          && canStandForValue(change, field, stored, columns.get(index).getType())) {
         ambiguousColumns.set(index);
       }
     }
     return ambiguousColumns;
+  }
+
+  private boolean canStandForValue(
+      DebeziumChange change, String field, String stored, ArrowType type) {
+    boolean isFloatingPoint = type instanceof ArrowType.FloatingPoint;
+    if (isFloatingPoint
+        && (hasDecimalMode || !AmbiguousNulls.canBeNumeric(change.event(), field))) {
+      return false;
+    }
+    return hasValueWithoutSchema(change, field)
+        ? AmbiguousNulls.canBecomeDefault(stored, type)
+        : isFloatingPoint
+            || AmbiguousNulls.canLackPlaceholder(stored, change.event().fields().get(field), type);
+  }
+
+  private static boolean hasValueWithoutSchema(DebeziumChange change, String field) {
+    DebeziumEvent event = change.event();
+    return !event.fields().containsKey(field)
+        && (change.isDelete() ? event.before() : event.after()).hasNonNull(field);
+  }
+
+  /**
+   * Returns those of {@code ambiguousColumns} whose source type or default the event does not
+   * identify. Ignoring their values would discard ordinary changes.
+   */
+  BitSet selectUnidentifiedColumns(DebeziumChange change, BitSet ambiguousColumns) {
+    BitSet selectedColumns = new BitSet();
+    for (String field : change.absentFields()) {
+      int index = findColumnIndex(field, change.event().lineNumber());
+      selectedColumns.set(
+          index,
+          ambiguousColumns.get(index)
+              && (columns.get(index).getType() instanceof ArrowType.FloatingPoint
+                  || hasValueWithoutSchema(change, field)));
+    }
+    return selectedColumns;
   }
 
   private @Nullable String decodeValue(

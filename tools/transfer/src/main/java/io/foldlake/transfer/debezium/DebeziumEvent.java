@@ -2,14 +2,13 @@ package io.foldlake.transfer.debezium;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 
 /**
  * One change event of a source table.
  *
- * @param operation {@code r}, {@code c}, {@code u}, {@code d}, {@code t} or {@link #SIGNAL}
+ * @param operation {@code r}, {@code c}, {@code u}, {@code d} or {@code t}
  * @param fields the Kafka Connect schema of each column, in order; empty without an envelope
  */
 public record DebeziumEvent(
@@ -20,9 +19,6 @@ public record DebeziumEvent(
     JsonNode source,
     String sourceTable,
     Map<String, JsonNode> fields) {
-  /** The operation of a request for a snapshot, which is a row of Debezium's signal table. */
-  public static final char SIGNAL = 's';
-
   private static final List<String> NAME_FIELDS = List.of("name", "db", "schema", "table");
 
   /** Returns whether this is a row of a snapshot that no streamed event interrupts. */
@@ -68,17 +64,6 @@ public record DebeziumEvent(
   /** Returns whether the event names a connector other than that of PostgreSQL. */
   boolean isFromOtherDatabase() {
     return source().has("connector") && !isFromPostgres();
-  }
-
-  /** Returns whether this inserts a request for a blocking snapshot, which can have a filter. */
-  public boolean isSnapshotSignal() {
-    return operation == 'c'
-        && after.path("type").asText().equals("execute-snapshot")
-        && after.path("data").asText().toLowerCase(Locale.ROOT).contains("blocking");
-  }
-
-  public DebeziumEvent convertToSignal() {
-    return new DebeziumEvent(lineNumber, SIGNAL, before, after, source, sourceTable, fields);
   }
 
   /** Returns those of the source's server, database, schema and table that {@code source} names. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,32 +36,29 @@ final class DuplicateKeys {
     UNKNOWN
   }
 
+  /**
+   * {@code isSeparate} says that this is no state of the inserted row that a load has written: the
+   * table had that row under another key, or an update has distinguished the two.
+   */
+  private record DisplacedRow(long hash, boolean isSeparate) {}
+
+  /** The bit of an encoded row hash that holds {@link DisplacedRow#isSeparate}. */
+  private static final long SEPARATE_BIT = 1;
+
   private final TargetTable table;
   private final ChangeDecoder decoder;
-  private final boolean reappliesEvents;
-  private Map<Long, List<Long>> rowHashesByKeyHash = new HashMap<>();
+  private Map<Long, List<DisplacedRow>> rowsByKeyHash = new HashMap<>();
   private int rowCount;
   private boolean hasUnknownRows;
 
-  /**
-   * Whether the transaction has changed a key. Only then can two rows of one key be equal;
-   * otherwise the table already had the row, as after a load or a replay.
-   */
-  private boolean hasKeyChange;
-
   /** {@code encodedRows} is a result of {@link #encodeRows}. */
-  DuplicateKeys(
-      TargetTable table,
-      ChangeDecoder decoder,
-      boolean reappliesEvents,
-      @Nullable List<Long> encodedRows) {
-    this.reappliesEvents = reappliesEvents;
+  DuplicateKeys(TargetTable table, ChangeDecoder decoder, @Nullable List<Long> encodedRows) {
     this.table = table;
     this.decoder = decoder;
     hasUnknownRows = encodedRows == null;
-    hasKeyChange = encodedRows == null || !encodedRows.isEmpty();
     for (int index = 0; encodedRows != null && index < encodedRows.size(); index += 2) {
-      addRow(encodedRows.get(index), encodedRows.get(index + 1));
+      long row = encodedRows.get(index + 1);
+      addRow(encodedRows.get(index), row & ~SEPARATE_BIT, (row & SEPARATE_BIT) != 0);
     }
   }
 
@@ -70,41 +68,49 @@ final class DuplicateKeys {
       return null;
     }
     List<Long> hashes = new ArrayList<>();
-    rowHashesByKeyHash.forEach((keyHash, rowHashes) ->
-        rowHashes.forEach(rowHash -> Collections.addAll(hashes, keyHash, rowHash)));
+    rowsByKeyHash.forEach((keyHash, rows) ->
+        rows.forEach(row ->
+            Collections.addAll(
+                hashes, keyHash, row.hash() | (row.isSeparate() ? SEPARATE_BIT : 0))));
     return hashes;
   }
 
   /** Forgets the displaced rows, at the end of their transaction or at a truncate. */
   void clearRows() {
-    rowHashesByKeyHash = new HashMap<>();
+    rowsByKeyHash = new HashMap<>();
     rowCount = 0;
     hasUnknownRows = false;
-    hasKeyChange = false;
-  }
-
-  void recordKeyChange() {
-    hasKeyChange = true;
   }
 
   boolean hasDisplacedRow(DebeziumChange change) {
-    return rowCount > 0 && rowHashesByKeyHash.containsKey(TargetTable.hashValues(change.key()));
+    return rowCount > 0 && rowsByKeyHash.containsKey(TargetTable.hashValues(change.key()));
   }
 
-  private void addRow(long keyHash, long rowHash) {
+  private void addRow(long keyHash, long rowHash, boolean isSeparate) {
     if (rowCount == MAX_ROW_COUNT) {
       hasUnknownRows = true;
     } else {
-      rowHashesByKeyHash.computeIfAbsent(keyHash, _ -> new ArrayList<>(1)).add(rowHash);
+      rowsByKeyHash
+          .computeIfAbsent(keyHash, _ -> new ArrayList<>(1))
+          .add(new DisplacedRow(rowHash, isSeparate));
       rowCount++;
     }
   }
 
-  /** Records that an insert replaces {@code storedRow}, unless it can be that row's own insert. */
-  void displaceRow(DebeziumChange insert, @Nullable String[] storedRow, boolean canBeRepeated) {
-    long rowHash = table.hashRow(insert, storedRow);
-    if ((hasKeyChange && !canBeRepeated) || rowHash != table.hashRow(insert, insert.values())) {
-      addRow(TargetTable.hashValues(insert.key()), rowHash);
+  /**
+   * Records that an insert replaces {@code storedRow}, unless they are equal and the insert {@code
+   * canBeRepeated}. {@code movesStoredRow} says that the table had the inserted row under another
+   * key.
+   */
+  void displaceRow(
+      DebeziumChange insert,
+      @Nullable String[] storedRow,
+      boolean canBeRepeated,
+      boolean movesStoredRow) {
+    long keyHash = TargetTable.hashValues(insert.key());
+    long rowHash = hashRow(insert, storedRow);
+    if (!canBeRepeated || rowHash != hashRow(insert, insert.values())) {
+      addRow(keyHash, rowHash, movesStoredRow && !canBeRepeated);
     }
   }
 
@@ -119,46 +125,48 @@ final class DuplicateKeys {
     boolean hasValues =
         before.valueStream().filter(value -> !value.isNull()).count() > change.key().size();
     long keyHash = TargetTable.hashValues(change.key());
-    List<Long> rowHashes = rowHashesByKeyHash.get(keyHash);
-    if (rowHashes == null) {
+    List<DisplacedRow> rows = rowsByKeyHash.get(keyHash);
+    if (rows == null) {
       return hasUnknownRows && before.isObject() && !canBeRepeated
           ? Target.UNKNOWN
           : Target.STORED_ROW;
     }
     Long beforeHash = hashBeforeImage(change);
-    // An update of either of two equal rows has the same effect. A reapplied delete of one is
-    // UNKNOWN, since the table can have had its row before.
-    boolean prefersStoredRow =
-        canBeRepeated || !hasKeyChange || !change.isDelete() || reappliesEvents;
-    if (beforeHash != null
-        && !(prefersStoredRow
-            && storedRow != null
-            && beforeHash == table.hashRow(change, storedRow))
-        && rowHashes.remove(beforeHash)) {
+    boolean matchesStoredRow =
+        beforeHash != null && storedRow != null && beforeHash == hashRow(change, storedRow);
+    DisplacedRow match =
+        rows.stream()
+            .filter(row -> beforeHash != null && row.hash() == beforeHash)
+            .max(Comparator.comparing(DisplacedRow::isSeparate))
+            .orElse(null);
+    // An update of either of two equal rows has the same effect, and a delete leaves the other one.
+    if (match != null
+        && (!matchesStoredRow || (change.isDelete() && !canBeRepeated && match.isSeparate()))) {
+      rows.remove(match);
       rowCount--;
       if (!change.isDelete()) {
-        addRow(keyHash, table.hashRow(change, change.values()));
-      } else if (rowHashes.isEmpty()) {
-        rowHashesByKeyHash.remove(keyHash);
+        addRow(keyHash, hashRow(change, change.values()), true);
+      } else if (rows.isEmpty()) {
+        rowsByKeyHash.remove(keyHash);
       }
       return Target.DISPLACED_ROW;
     }
     if (change.isDelete() || !before.isObject()) {
-      rowCount -= rowHashes.size();
-      rowHashesByKeyHash.remove(keyHash);
+      rowCount -= rows.size();
+      rowsByKeyHash.remove(keyHash);
     }
-    boolean isWholeImage =
-        hasValues
-            || (beforeHash != null
-                && storedRow != null
-                && beforeHash == table.hashRow(change, storedRow));
+    boolean isWholeImage = matchesStoredRow || hasValues;
     return change.isDelete() && isWholeImage && !canBeRepeated ? Target.UNKNOWN : Target.STORED_ROW;
+  }
+
+  private long hashRow(DebeziumChange change, @Nullable String[] row) {
+    return table.hashRow(change, row) & ~SEPARATE_BIT;
   }
 
   private @Nullable Long hashBeforeImage(DebeziumChange change) {
     try {
       return change.event().before().isObject()
-          ? table.hashRow(change, decoder.decodeBeforeImage(change.event()))
+          ? hashRow(change, decoder.decodeBeforeImage(change.event()))
           : null;
     } catch (FoldlakeException _) {
       // An image that the table cannot hold is not one of its rows.

@@ -13,9 +13,12 @@ import io.foldlake.transfer.value.ValueParser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * start at the following event or at any earlier one. Not usable after an exception.
  */
 public final class EventApplier {
+  /** Bounds the memory of deleted rows, which can be far larger than their events. */
+  private static final int DELETE_LOOKUP_KEY_COUNT = 512;
+
   private record Delete(JsonNode lsn, long ambiguousColumnMask) {}
 
   private final DebeziumOptions options;
@@ -47,14 +53,25 @@ public final class EventApplier {
   /** The current rows of the keys for which the batch needs them. */
   private Map<List<@Nullable String>, @Nullable String[]> rowsByKey = new HashMap<>();
 
+  private Set<List<@Nullable String>> lookedUpKeys = Set.of();
+
+  /**
+   * The ambiguous columns of the stored rows that the batch deletes and does not need otherwise.
+   */
+  private final Map<List<@Nullable String>, Long> ambiguousColumnMasksByKey = new HashMap<>();
+
+  /** The keys inserted at the position's LSN, as by a COPY; null if an earlier import began it. */
+  private @Nullable Set<List<@Nullable String>> keysAtLastLsn;
+
   /** Of the last delete that the position includes. */
   private long ambiguousColumnMask;
+
+  private boolean lackedDeletedRow;
 
   /** Set while the last change other than a read is a delete, which can be a repeated one. */
   private @Nullable Delete lastDelete;
 
   private @Nullable DebeziumEvent lastEvent;
-  private boolean followsSignal;
   private long skippedEventCount;
 
   /**
@@ -81,13 +98,10 @@ public final class EventApplier {
         new UnavailableValues(decoder, unconfirmedValues, options.ambiguousNullAction());
     duplicateKeys =
         new DuplicateKeys(
-            target,
-            decoder,
-            options.reappliesEvents(),
-            options.reappliesEvents() ? List.of() : start.displacedRows());
-    repeatedDuplicateKeys =
-        new DuplicateKeys(target, decoder, options.reappliesEvents(), List.of());
+            target, decoder, options.reappliesEvents() ? List.of() : start.displacedRows());
+    repeatedDuplicateKeys = new DuplicateKeys(target, decoder, List.of());
     ambiguousColumnMask = start.ambiguousColumnMask();
+    lackedDeletedRow = start.lackedDeletedRow();
   }
 
   /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
@@ -128,14 +142,14 @@ public final class EventApplier {
 
   /** Reports that no event is waiting, so that a snapshot whose table has ended is complete. */
   public void handleIdleInput() {
-    if (lastEvent != null && options.sourceTables().size() <= 1) {
+    if (lastEvent != null && snapshots.isComplete() && options.sourceTables().size() <= 1) {
       finishSnapshot(lastEvent);
     }
   }
 
   /** Ends the input. Throws INVALID_ARGUMENT if the table can differ from its events. */
   public void finishInput() {
-    if (lastEvent != null) {
+    if (lastEvent != null && snapshots.isComplete()) {
       finishSnapshot(lastEvent);
     }
     order.checkSkippedEvents();
@@ -161,21 +175,19 @@ public final class EventApplier {
       lookUpRows(decoded);
       for (int index = 0; index < decoded.size(); index++) {
         DebeziumEvent event = events.get(index);
-        if (event.operation() == DebeziumEvent.SIGNAL) {
-          followsSignal = true;
-          continue;
-        }
         EventPosition position = order.findPosition(event);
         if (order.trySkipEvent(event, position, snapshots.getBarrier())) {
           countSkippedEvent(event);
           continue;
         }
         Delivery delivery = order.classifyEvent(event, position);
-        if (snapshots.detectEnd(event, delivery) && finishSnapshot(event)) {
+        if (snapshots.detectEnd(event, delivery)) {
+          finishSnapshot(event);
           lookUpRows(decoded.subList(index, decoded.size()));
         }
         applyEvent(event, position, delivery, decoded.get(index));
-        if (event.isLastReadOfSnapshot() && finishSnapshot(event)) {
+        if (event.isLastReadOfSnapshot() && snapshots.isComplete()) {
+          finishSnapshot(event);
           lookUpRows(decoded.subList(index + 1, decoded.size()));
         }
       }
@@ -205,6 +217,24 @@ public final class EventApplier {
       }
     }
     rowsByKey = target.lookUpRows(List.copyOf(requestsByKey.values()));
+    lookedUpKeys = requestsByKey.keySet();
+    ambiguousColumnMasksByKey.clear();
+    changes.stream()
+        .filter(change ->
+            change.isDelete()
+                && !change.absentFields().isEmpty()
+                && !requestsByKey.containsKey(change.key()))
+        .gather(Gatherers.windowFixed(DELETE_LOOKUP_KEY_COUNT))
+        .forEach(this::lookUpAmbiguousColumns);
+  }
+
+  private void lookUpAmbiguousColumns(List<DebeziumChange> deletes) {
+    Map<List<@Nullable String>, @Nullable String[]> rows = target.lookUpRows(deletes);
+    for (DebeziumChange delete : deletes) {
+      ambiguousColumnMasksByKey.put(
+          delete.key(),
+          unavailableValues.computeAmbiguousColumnMask(delete, rows.get(delete.key())));
+    }
   }
 
   private boolean needsPreviousRow(DebeziumChange change, @Nullable DebeziumChange next) {
@@ -213,28 +243,24 @@ public final class EventApplier {
         || repeatedDuplicateKeys.hasDisplacedRow(change)) {
       return true;
     }
-    // A deleted row can be far larger than its event, and only a key change needs it.
-    if (change.isDelete()
-        && next != null
-        && next.kind() != Kind.READ
-        && (next.kind() != Kind.INSERT
-            || !next.event().source().path("lsn").equals(change.event().source().path("lsn")))) {
-      return false;
+    if (change.isDelete()) {
+      // The insert of a key change can follow.
+      return next == null
+          || next.kind() == Kind.READ
+          || (next.kind() == Kind.INSERT
+              && next.event().source().path("lsn").equals(change.event().source().path("lsn")));
     }
     return !change.unavailableColumns().isEmpty() || !change.absentFields().isEmpty();
   }
 
-  private boolean finishSnapshot(DebeziumEvent event) {
-    boolean isFinished = snapshots.finishSnapshot(event);
-    if (isFinished) {
-      writer.commitPosition(buildPosition());
-    }
-    return isFinished;
+  private void finishSnapshot(DebeziumEvent event) {
+    snapshots.finishSnapshot(event);
+    writer.commitPosition(buildPosition());
   }
 
   private ImportPosition buildPosition() {
     return order.buildPosition(
-        ambiguousColumnMask, duplicateKeys.encodeRows(), snapshots.getState());
+        ambiguousColumnMask, lackedDeletedRow, duplicateKeys.encodeRows(), snapshots.getState());
   }
 
   private void applyEvent(
@@ -242,10 +268,12 @@ public final class EventApplier {
       @Nullable EventPosition position,
       Delivery delivery,
       List<DebeziumChange> changes) {
-    snapshots.addEvent(event, delivery, followsSignal);
-    followsSignal &= !event.isFullSnapshotRead();
+    snapshots.addEvent(event, delivery);
     boolean canBeRepeated = !delivery.isFirstDelivery() || order.isAtLastInsert(event, position);
     if (event.operation() != 'r') {
+      if (!canBeRepeated) {
+        keysAtLastLsn = new HashSet<>();
+      }
       trackTransaction(event, position, delivery);
       if (delivery == Delivery.NEW && !canBeRepeated) {
         unconfirmedValues.checkValues();
@@ -266,8 +294,8 @@ public final class EventApplier {
       if (change.kind() == Kind.INSERT || change.kind() == Kind.READ) {
         checkNewRow(change, isAtRecordedDelete);
       }
-      if (isAtRecordedDelete || followsDelete(change)) {
-        getDuplicateKeys(delivery).recordKeyChange();
+      if (change.kind() == Kind.INSERT && !event.isFromOtherDatabase()) {
+        displaceStoredRow(change, delivery, isAtRecordedDelete || followsDelete(change));
       }
       DebeziumChange resolved = resolveChange(change, delivery, canBeRepeated);
       if (resolved != null) {
@@ -276,6 +304,17 @@ public final class EventApplier {
       }
     }
     writer.addEvent(event, applied, buildPosition());
+  }
+
+  private void displaceStoredRow(DebeziumChange insert, Delivery delivery, boolean isKeyChange) {
+    boolean isNew =
+        delivery.isFirstDelivery() && keysAtLastLsn != null && keysAtLastLsn.add(insert.key());
+    @Nullable String[] storedRow = rowsByKey.get(insert.key());
+    if (storedRow != null) {
+      boolean canBeRepeated = !isNew || (options.reappliesEvents() && !isKeyChange);
+      boolean movesStoredRow = isKeyChange && !lackedDeletedRow && !options.reappliesEvents();
+      getDuplicateKeys(delivery).displaceRow(insert, storedRow, canBeRepeated, movesStoredRow);
+    }
   }
 
   /** PostgreSQL's connector sends a key change as a delete and an insert at one LSN. */
@@ -306,7 +345,12 @@ public final class EventApplier {
   private void trackDelete(
       DebeziumChange change, @Nullable String @Nullable [] deletedRow, Delivery delivery) {
     if (change.isDelete()) {
-      long mask = unavailableValues.computeAmbiguousColumnMask(change, deletedRow);
+      Long storedMask = ambiguousColumnMasksByKey.remove(change.key());
+      long mask =
+          deletedRow == null && storedMask != null
+              ? storedMask
+              : unavailableValues.computeAmbiguousColumnMask(change, deletedRow);
+      unavailableValues.checkDelete(change, mask);
       lastDelete = new Delete(change.event().source().path("lsn"), mask);
       ambiguousColumnMask = delivery == Delivery.REPEATED ? ambiguousColumnMask : mask;
     } else if (change.kind() != Kind.READ) {
@@ -339,12 +383,10 @@ public final class EventApplier {
       DebeziumChange change, Delivery delivery, boolean canBeRepeated) {
     @Nullable String[] storedRow = rowsByKey.get(change.key());
     DuplicateKeys duplicates = getDuplicateKeys(delivery);
-    trackDelete(change, storedRow, delivery);
-    if (change.kind() == Kind.INSERT
-        && storedRow != null
-        && !change.event().isFromOtherDatabase()) {
-      duplicates.displaceRow(change, storedRow, canBeRepeated);
-    } else if (change.kind() == Kind.UPDATE || change.isDelete()) {
+    if (change.isDelete() && delivery.isFirstDelivery()) {
+      lackedDeletedRow = storedRow == null && lookedUpKeys.contains(change.key());
+    }
+    if (change.kind() == Kind.UPDATE || change.isDelete()) {
       Target row = duplicates.resolveTarget(change, storedRow, canBeRepeated);
       if (row == Target.UNKNOWN) {
         unconfirmedValues.addValues(
@@ -358,6 +400,7 @@ public final class EventApplier {
         return null;
       }
     }
+    trackDelete(change, storedRow, delivery);
     if (change.kind() == Kind.UPDATE) {
       return unavailableValues.completeUpdate(change, storedRow, delivery);
     }

@@ -142,6 +142,7 @@ final class EventOrder {
 
   ImportPosition buildPosition(
       long ambiguousColumnMask,
+      boolean lackedDeletedRow,
       @Nullable List<Long> displacedRows,
       SnapshotTracker.@Nullable State snapshot) {
     return new ImportPosition(
@@ -150,6 +151,7 @@ final class EventOrder {
         progress,
         readTimeMillis,
         ambiguousColumnMask,
+        lackedDeletedRow,
         displacedRows,
         barrier,
         snapshot);

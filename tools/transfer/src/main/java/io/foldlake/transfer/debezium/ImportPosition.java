@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param databaseHash of the database whose log {@code progress} refers to, or 0
  * @param readTimeMillis the time of the last row of a snapshot
  * @param ambiguousColumnMask of the last delete; see {@link UnavailableValues#checkNewRow}
+ * @param lackedDeletedRow whether the table lacked the row of the last delete
  * @param displacedRows see {@link DuplicateKeys#encodeRows}
  */
 record ImportPosition(
@@ -22,12 +23,13 @@ record ImportPosition(
     LogProgress progress,
     long readTimeMillis,
     long ambiguousColumnMask,
+    boolean lackedDeletedRow,
     @Nullable List<Long> displacedRows,
     @Nullable ReplayBarrier barrier,
     SnapshotTracker.@Nullable State snapshot) {
   static final int VERSION = 3;
   static final ImportPosition START =
-      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, List.of(), null, null);
+      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, false, List.of(), null, null);
 
   /**
    * The events that a replay must skip, since the later ones would not undo their effect.
@@ -76,6 +78,7 @@ record ImportPosition(
         progress,
         0,
         -1,
+        false,
         List.of(),
         json.path("hasMovedValues").asBoolean() ? new ReplayBarrier(progress, false) : null,
         null);

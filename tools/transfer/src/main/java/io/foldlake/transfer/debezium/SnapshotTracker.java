@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
@@ -12,8 +13,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a snapshot of the source by the markers of its first and last rows, and then deletes the
- * keys that it lacks. Incremental snapshots have no such markers, and delete nothing.
+ * Follows a snapshot of the source by the markers of its first and last rows, and then finds the
+ * keys that it lacks. No event shows that a snapshot has no filter and that all of its rows precede
+ * the last marker, so only {@link MissingKeyAction#DELETE} deletes them. Incremental snapshots have
+ * no markers, and delete nothing.
  */
 final class SnapshotTracker {
   enum Stage {
@@ -32,22 +35,17 @@ final class SnapshotTracker {
 
   /**
    * @param id see {@link DebeziumEvent#hashLogPosition}
-   * @param canBePartial whether the events leave open that the source has further rows
    * @param baseSnapshotId the table's snapshot before the first row
    * @param barrier the events before the snapshot. Their replay would write keys that it lacks
    */
-  record State(
-      int id,
-      Stage stage,
-      boolean canBePartial,
-      long baseSnapshotId,
-      @Nullable LogProgress barrier) {
+  @JsonIgnoreProperties("canBePartial")
+  record State(int id, Stage stage, long baseSnapshotId, @Nullable LogProgress barrier) {
     static State createFinished(int id) {
-      return new State(id, Stage.FINISHED, false, 0, null);
+      return new State(id, Stage.FINISHED, 0, null);
     }
 
-    State withStage(Stage newStage, boolean isUncertain) {
-      return new State(id, newStage, canBePartial || isUncertain, baseSnapshotId, barrier);
+    State withStage(Stage newStage) {
+      return new State(id, newStage, baseSnapshotId, barrier);
     }
   }
 
@@ -100,9 +98,16 @@ final class SnapshotTracker {
       return hasAppliedLastRow && !continuesSnapshot(event);
     }
     if (state.stage() == Stage.FIRST_ROW && delivery != Delivery.REPEATED) {
-      state = state.withStage(Stage.COMPLETE, true);
+      state = state.withStage(Stage.COMPLETE);
     }
-    return state.stage() == Stage.COMPLETE;
+    return state.stage() == Stage.COMPLETE
+        || delivery.isFirstDelivery()
+        || event.getTimeMillis() > order.getProgress().maxTimeMillis();
+  }
+
+  /** Returns whether the first and last rows of an unfinished snapshot have arrived. */
+  boolean isComplete() {
+    return state != null && state.stage() == Stage.COMPLETE;
   }
 
   private boolean continuesSnapshot(DebeziumEvent read) {
@@ -117,15 +122,12 @@ final class SnapshotTracker {
             && read.getTimeMillis() <= order.getProgress().maxTimeMillis());
   }
 
-  /**
-   * Records an event before it is applied. {@code followsSignal} says that a blocking snapshot was
-   * requested.
-   */
-  void addEvent(DebeziumEvent event, Delivery delivery, boolean followsSignal) {
+  /** Records an event before it is applied. */
+  void addEvent(DebeziumEvent event, Delivery delivery) {
     if (event.isFullSnapshotRead() && continuesSnapshot(event)) {
       advanceStage(Objects.requireNonNull(state), event);
     } else if (event.isFullSnapshotRead() && isNewSnapshot(event, delivery)) {
-      state = beginSnapshot(event, followsSignal);
+      state = beginSnapshot(event);
       hasAppliedFirstRow = true;
       hasAppliedLastRow = state.stage() == Stage.COMPLETE;
     } else if (delivery == Delivery.UNORDERED
@@ -148,16 +150,16 @@ final class SnapshotTracker {
       return;
     }
     if (read.isLastReadOfTable() && current.stage() != Stage.NO_FIRST_ROW) {
-      state = current.withStage(Stage.COMPLETE, false);
+      state = current.withStage(Stage.COMPLETE);
       hasAppliedLastRow = true;
     } else if (read.isFirstSnapshotRead() || current.stage() == Stage.FIRST_ROW) {
       boolean startsAgain = read.isFirstSnapshotRead() && current.stage() != Stage.NO_FIRST_ROW;
-      state = current.withStage(startsAgain ? Stage.FIRST_ROW : Stage.STARTED, false);
+      state = current.withStage(startsAgain ? Stage.FIRST_ROW : Stage.STARTED);
       hasAppliedLastRow = false;
     }
   }
 
-  private State beginSnapshot(DebeziumEvent read, boolean followsSignal) {
+  private State beginSnapshot(DebeziumEvent read) {
     int id = read.hashLogPosition();
     if (options.missingKeyAction() == MissingKeyAction.KEEP) {
       return State.createFinished(id);
@@ -174,48 +176,27 @@ final class SnapshotTracker {
         read.isLastReadOfTable()
             ? Stage.COMPLETE
             : read.isFirstSnapshotRead() ? Stage.FIRST_ROW : Stage.NO_FIRST_ROW;
-    return new State(
-        id,
-        stage,
-        followsSignal || canBeBlocking(read) || read.isLastReadOfTable(),
-        description.snapshotId(),
-        order.getProgress());
+    return new State(id, stage, description.snapshotId(), order.getProgress());
   }
 
   /**
-   * A blocking snapshot can have a filter, and has the markers of a whole one. Only PostgreSQL's
-   * events show that the connector has streamed nothing before the snapshot.
+   * Deletes or refuses the keys that the unfinished snapshot lacks. {@code event} is the one to
+   * repeat after the INVALID_ARGUMENT that this can throw.
    */
-  private static boolean canBeBlocking(DebeziumEvent read) {
-    EventPosition position = EventPosition.parsePosition(read);
-    return position != null ? position.previousCommitLsn() != null : read.isFromOtherDatabase();
-  }
-
-  /**
-   * Deletes the keys that a complete snapshot lacks, and returns whether there was such a snapshot.
-   * {@code event} is the one to repeat after the INVALID_ARGUMENT that this can throw.
-   */
-  boolean finishSnapshot(DebeziumEvent event) {
-    State complete = state;
-    if (complete == null || complete.stage() != Stage.COMPLETE) {
-      return false;
-    }
+  void finishSnapshot(DebeziumEvent event) {
+    State snapshot = Objects.requireNonNull(state);
     writer.awaitChanges();
-    String doubt =
-        options.missingKeyAction() == MissingKeyAction.DELETE ? null : findDoubt(complete, event);
+    boolean deletesKeys = isComplete() && options.missingKeyAction() == MissingKeyAction.DELETE;
     long deletedCount;
     try {
       deletedCount =
           writer.deleteMissingKeys(
               event,
-              complete.baseSnapshotId(),
+              snapshot.baseSnapshotId(),
               keys -> {
-                if (doubt != null) {
-                  throw FoldlakeException.invalidArgument(
-                      "line=%d ends a snapshot that lacks key=%.100s, but %s; repeat from that line with --missing-keys delete or keep",
-                      event.lineNumber(),
-                      ArrowValues.formatValue(ArrowValues.readRow(keys, 0)),
-                      doubt);
+                if (!deletesKeys) {
+                  throw createMissingKeyError(
+                      event, ArrowValues.formatValue(ArrowValues.readRow(keys, 0)));
                 }
               });
     } catch (FoldlakeException e) {
@@ -230,21 +211,21 @@ final class SnapshotTracker {
           e);
     }
     // An earlier import can have deleted keys before it was interrupted.
-    if (deletedCount > 0 || !hasAppliedFirstRow) {
-      order.setBarrier(
-          new ReplayBarrier(Objects.requireNonNull(complete.barrier()), doubt == null));
+    if (deletedCount > 0 || (isComplete() && !hasAppliedFirstRow)) {
+      order.setBarrier(new ReplayBarrier(Objects.requireNonNull(snapshot.barrier()), deletesKeys));
     }
-    state = State.createFinished(complete.id());
-    return true;
+    state = State.createFinished(snapshot.id());
   }
 
-  /** Returns why the source can still have a key that the snapshot lacks, or null. */
-  private @Nullable String findDoubt(State complete, DebeziumEvent event) {
-    if (!writer.getSources().isSoleSource(event)) {
-      return "the table can have rows of other sources";
-    }
-    return complete.canBePartial()
-        ? "its events do not show that it has all rows of the source table"
-        : null;
+  private FoldlakeException createMissingKeyError(DebeziumEvent event, String key) {
+    return FoldlakeException.invalidArgument(
+        "line=%d ends a snapshot that lacks key=%.100s; %s",
+        event.lineNumber(),
+        key,
+        isComplete()
+            ? "repeat from that line with --missing-keys delete if the snapshot has no filter, is read from"
+                + " one partition and is of the table's only source, and otherwise with --missing-keys keep"
+            : "its first or last row is absent or out of order, so import a whole snapshot from one"
+                + " partition, or repeat from that line with --missing-keys keep");
   }
 }

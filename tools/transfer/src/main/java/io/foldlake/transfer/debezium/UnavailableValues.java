@@ -1,8 +1,11 @@
 package io.foldlake.transfer.debezium;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.transfer.debezium.UnconfirmedValues.Cause;
 import io.foldlake.transfer.options.DebeziumOptions.AmbiguousNullAction;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,14 @@ import org.jspecify.annotations.Nullable;
  * moves to another key: a snapshot or a replay can have put another row at the old one.
  */
 final class UnavailableValues {
+  /** Bounds the memory, at about 50 MB for each half. */
+  private static final int MAX_HALF_COUNT = 500_000;
+
+  /** What both halves of a key change share. Kafka can deliver them apart, in either order. */
+  private record LogRecordId(long transactionId, long lsn) {}
+
+  private final SequencedMap<LogRecordId, Long> deleteMasks = new LinkedHashMap<>();
+  private final SequencedMap<LogRecordId, Long> insertMasks = new LinkedHashMap<>();
   private final ChangeDecoder decoder;
   private final UnconfirmedValues unconfirmedValues;
   private final @Nullable AmbiguousNullAction nullAction;
@@ -41,6 +52,11 @@ final class UnavailableValues {
     BitSet keptColumns = (BitSet) ambiguousColumns.clone();
     keptColumns.or(update.unavailableColumns());
     unconfirmedValues.removeReplacedValues(update, keptColumns);
+    unconfirmedValues.addValues(
+        update,
+        decoder.selectUnidentifiedColumns(update, ambiguousColumns),
+        Cause.UNIDENTIFIED_VALUE,
+        delivery == Delivery.REPEATED);
     if (nullAction == null) {
       unconfirmedValues.addValues(
           update, ambiguousColumns, Cause.AMBIGUOUS_NULL, delivery == Delivery.REPEATED);
@@ -54,7 +70,11 @@ final class UnavailableValues {
    * Returns a mask of the deleted row's columns that the insert of a key change can send as null.
    */
   long computeAmbiguousColumnMask(DebeziumChange delete, @Nullable String @Nullable [] oldRow) {
-    return decoder.findAmbiguousColumns(delete, oldRow).stream()
+    return computeMask(decoder.findAmbiguousColumns(delete, oldRow));
+  }
+
+  private static long computeMask(BitSet columns) {
+    return columns.stream()
         .mapToLong(UnavailableValues::getColumnBit)
         .reduce(0, (mask, bit) -> mask | bit);
   }
@@ -70,12 +90,53 @@ final class UnavailableValues {
    */
   void checkNewRow(DebeziumChange change, long ambiguousColumnMask) {
     BitSet columns = (BitSet) change.unavailableColumns().clone();
-    if (ambiguousColumnMask != 0 && nullAction != AmbiguousNullAction.STORE) {
+    long deleteMask = ambiguousColumnMask;
+    if (change.kind() == DebeziumChange.Kind.INSERT) {
+      deleteMask |=
+          matchHalf(change, computeMask(selectAbsentColumns(change, -1)), insertMasks, deleteMasks);
+    }
+    columns.or(selectAbsentColumns(change, deleteMask));
+    unconfirmedValues.addValues(change, columns, Cause.KEY_CHANGE, false);
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if an earlier insert is of the same key change, and can lack a value.
+   */
+  void checkDelete(DebeziumChange delete, long ambiguousColumnMask) {
+    long insertMask = matchHalf(delete, ambiguousColumnMask, deleteMasks, insertMasks);
+    unconfirmedValues.addValues(
+        delete,
+        selectAbsentColumns(delete, ambiguousColumnMask & insertMask),
+        Cause.KEY_CHANGE,
+        false);
+  }
+
+  /** Records the column mask of a possible half of a key change, and returns the other's, or 0. */
+  private static long matchHalf(
+      DebeziumChange change,
+      long mask,
+      SequencedMap<LogRecordId, Long> ownMasks,
+      SequencedMap<LogRecordId, Long> otherMasks) {
+    JsonNode source = change.event().source();
+    if (mask == 0 || !source.hasNonNull("lsn")) {
+      return 0;
+    }
+    LogRecordId id = new LogRecordId(source.path("txId").asLong(), source.path("lsn").asLong());
+    ownMasks.put(id, mask);
+    if (ownMasks.size() > MAX_HALF_COUNT) {
+      ownMasks.pollFirstEntry();
+    }
+    return otherMasks.getOrDefault(id, 0L);
+  }
+
+  private BitSet selectAbsentColumns(DebeziumChange change, long mask) {
+    BitSet columns = new BitSet();
+    if (mask != 0 && nullAction != AmbiguousNullAction.STORE) {
       change.absentFields().stream()
           .mapToInt(field -> decoder.findColumnIndex(field, change.event().lineNumber()))
-          .filter(index -> (ambiguousColumnMask & getColumnBit(index)) != 0)
+          .filter(index -> (mask & getColumnBit(index)) != 0)
           .forEach(columns::set);
     }
-    unconfirmedValues.addValues(change, columns, Cause.KEY_CHANGE, false);
+    return columns;
   }
 }

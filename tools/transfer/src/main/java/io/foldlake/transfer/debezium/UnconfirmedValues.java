@@ -23,6 +23,11 @@ final class UnconfirmedValues {
         "is null or its default, which Debezium also sends for an unchanged TOAST value of some types;"
             + " give the source table REPLICA IDENTITY FULL, and repeat from that line with"
             + " --ambiguous-nulls ignore or store"),
+    UNIDENTIFIED_VALUE(
+        "can be the null or default that Debezium sends for an unchanged TOAST numeric or bit string;"
+            + " for a floating-point column, repeat from that line with --decimal-mode precise or string if that is the"
+            + " connector's decimal.handling.mode; otherwise give the source table REPLICA IDENTITY FULL, and"
+            + " import a new snapshot, or repeat with --ambiguous-nulls store if the value has changed"),
     KEY_CHANGE(
         "can be an unchanged TOAST value, which the event of a new key does not carry;"
             + " give the source table REPLICA IDENTITY FULL, and import a new snapshot of it"

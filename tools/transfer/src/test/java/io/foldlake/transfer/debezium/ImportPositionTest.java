@@ -20,14 +20,11 @@ class ImportPositionTest {
             progress,
             timeMillis,
             Long.MIN_VALUE,
+            false,
             Collections.nCopies(2 * DuplicateKeys.MAX_ENCODED_ROW_COUNT, Long.MIN_VALUE),
             new ReplayBarrier(progress, false),
             new SnapshotTracker.State(
-                Integer.MIN_VALUE,
-                SnapshotTracker.Stage.NO_FIRST_ROW,
-                false,
-                Long.MAX_VALUE,
-                progress));
+                Integer.MIN_VALUE, SnapshotTracker.Stage.NO_FIRST_ROW, Long.MAX_VALUE, progress));
     assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
     assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
   }
