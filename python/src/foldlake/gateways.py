@@ -119,20 +119,29 @@ class GatewayPool:
                 self._index = next_index % len(self._endpoints)
 
     def run_request(
-        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
+        self,
+        request: Callable[[flight.FlightClient], Result],
+        *,
+        has_effect: bool = False,
+        first_endpoint: str | None = None,
     ) -> Result:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
         if not has_effect:
-            return self._repeat_request(request, RetryPolicy(self), None)
+            return self._repeat_request(request, RetryPolicy(self), None, first_endpoint)
         mutation = Mutation()
 
         def send_request(connection: flight.FlightClient) -> Result:
             mutation.record_sending()
             return request(connection)
 
-        return self.run_mutation(send_request, mutation)
+        return self.run_mutation(send_request, mutation, first_endpoint)
 
-    def run_mutation(self, request: Callable[[flight.FlightClient], Result], mutation: Mutation) -> Result:
+    def run_mutation(
+        self,
+        request: Callable[[flight.FlightClient], Result],
+        mutation: Mutation,
+        first_endpoint: str | None = None,
+    ) -> Result:
         """Run a request with an effect, which calls `mutation.record_sending` and is safe to repeat.
 
         A paused gateway could apply an unanswered attempt after the caller's next request, unless it is a
@@ -142,7 +151,7 @@ class GatewayPool:
         retry = RetryPolicy(self, has_effect=True)
         try:
             try:
-                result = self._repeat_request(request, retry, mutation)
+                result = self._repeat_request(request, retry, mutation, first_endpoint)
             except FoldlakeError:
                 raise
             except BaseException as error:
@@ -162,13 +171,22 @@ class GatewayPool:
         raise mutation.interrupt
 
     def _repeat_request(
-        self, request: Callable[[flight.FlightClient], Result], retry: RetryPolicy, mutation: Mutation | None
+        self,
+        request: Callable[[flight.FlightClient], Result],
+        retry: RetryPolicy,
+        mutation: Mutation | None,
+        first_endpoint: str | None = None,
     ) -> Result:
         while True:
-            endpoint = self.get_endpoint()
+            endpoint = first_endpoint or self.get_endpoint()
             try:
                 result = self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request, mutation)
             except CALL_ERRORS as error:
+                if first_endpoint is not None and (
+                    (parsed := parse_error(str(error))) is None or parsed.is_retryable
+                ):
+                    self.nodes.record_failure(first_endpoint)
+                first_endpoint = None
                 if mutation is not None:
                     retry.record_outcome(error)
                     if not retry.is_outcome_unknown:

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.gateways import GatewayPool, encode_request
+from foldlake.locator import TableLocator
 
 
 @dataclass(frozen=True)
@@ -20,6 +22,10 @@ class TableReference:
     table_id: str
     bucket_count: int
     _versions: dict[tuple[str, str], int] = field(default_factory=dict, init=False)
+
+    @cached_property
+    def locator(self) -> TableLocator:
+        return TableLocator(self.pool, self.encode_request())
 
     def encode_request(self, **fields: Any) -> bytes:
         return encode_request({"table": self.name, "table_id": self.table_id, **fields})

@@ -28,6 +28,9 @@ from foldlake.positions import SnapshotId, resolve_position
 from foldlake.reference import TableReference
 from foldlake.schema import SchemaVersion
 
+# Larger commits are spread over all gateways.
+_LARGE_COMMIT_BYTES = 1 << 20
+
 
 @dataclass(frozen=True)
 class CommitResult:
@@ -242,7 +245,8 @@ class Writer:
                 mutation.is_conflict = True
                 return error
 
-        outcome = self._table.pool.run_mutation(run_attempt, mutation)
+        endpoint = self._table.locator.find_commit_endpoint() if rows.nbytes < _LARGE_COMMIT_BYTES else None
+        outcome = self._table.pool.run_mutation(run_attempt, mutation, endpoint)
         if isinstance(outcome, ConflictError):
             raise outcome
         return outcome
