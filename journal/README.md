@@ -26,6 +26,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Finding and reading the old row](key-search.md)
 - [Before-images from a table larger than memory](cold-reads.md)
 - [The engine's CPU, a second pass](engine-cpu.md)
+- [The engine's remaining CPU and bytes](engine-costs.md)
 - [Merge policy](merge-policy.md)
 - [Manifests, the snapshot index and writer histories](manifests.md)
 - [The cost of retained snapshots](history-cost.md)
