@@ -201,7 +201,7 @@ class DebeziumPostgresTest extends DebeziumEventTest {
       {"numeric", "NULL", numericType},
       {"numeric", "7", numericType},
       {"varbit", "B'101'", "binary"},
-      {"bytea", "'abc'", "binary"},
+      {"bytea", "'abc'", hasSchemas ? "string" : "binary"},
       {"float8[]", "'{1}'", "string"},
       {"polygon", "'((0,0),(1,1),(1,0))'", "string"}
     };

@@ -2,6 +2,7 @@ package io.foldlake.integration;
 
 import io.foldlake.transfer.options.DebeziumOptions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -168,6 +169,12 @@ final class DebeziumSource {
     transactionId++;
   }
 
+  /** The connector omits these fields from the rows of some incremental snapshots. */
+  void readIncrementallyWithoutPosition(int id) {
+    readIncrementally(id);
+    events.add(events.removeLast().replaceAll("\"(txId|lsn)\":\\d+", "\"$1\":null"));
+  }
+
   /** Restores the database into a new server, whose LSNs start again. */
   void resetLsn() {
     lsn = 10;
@@ -196,6 +203,32 @@ final class DebeziumSource {
       changeKeys(key -> choice % 2 == 0 ? (key + 1) % KEY_COUNT : KEY_COUNT - 1 - key);
     } else {
       updateRow(id, choice == 11, choice > 13);
+    }
+  }
+
+  /** Runs several statements in a transaction, whose events can follow a snapshot of its result. */
+  void runRandomTransaction(Random random) {
+    int startIndex = events.size();
+    int choice = random.nextInt(4);
+    runInOneTransaction(() -> {
+      for (int count = random.nextInt(2, 5); count > 0; count--) {
+        int id = random.nextInt(KEY_COUNT);
+        if (!rows.containsKey(id)) {
+          insertRow(id, "text" + random.nextInt(2), "null");
+        } else if (random.nextInt(3) == 0) {
+          deleteRow(id);
+        } else if (hasFullIdentity && choice != 0 && random.nextBoolean()) {
+          changeKeys(key -> (key + 1) % KEY_COUNT);
+        } else {
+          updateRow(id, random.nextBoolean(), false);
+        }
+      }
+    });
+    if (choice == 0) {
+      takeSnapshot();
+      Collections.rotate(listEventsFrom(startIndex), rows.size());
+    } else if (choice == 1) {
+      rows.keySet().forEach(this::readIncrementallyWithoutPosition);
     }
   }
 
