@@ -126,3 +126,8 @@ Medians and ranges in ms of three alternating runs (five of the last row), on th
 | `ends_with` | Also `prefix` | Refused from the argument types in the plan |
 
 We assumed that the unoptimized plan has every call. The binder folds constant arguments, so it lacks the inner call of `length(strip_accents('...'))`.
+
+## Range joins beside a correlated subquery
+
+We blamed our own nested-loop setting for their time, but `allowsRangeJoin` accepts the plan of such an `EXISTS`. DuckDB puts the join into a materialized CTE for the subquery,
+and there chooses its piecewise merge join, which sorts by one inequality, in place of the IEJoin. That remains.

@@ -58,6 +58,11 @@ final class ReservoirSamples {
       // A subquery would hide the names of the joined tables.
       throw DefectGuard.createError("a reservoir sample of a join", "move the join to a subquery");
     }
+    if (hasType(source, "EMPTY")) {
+      // A subquery needs a column beside the key.
+      SyntaxTrees.replaceNode(
+          source, trees.createSelect("FROM (SELECT 1 AS __sample_row)").path("from_table"));
+    }
     ObjectNode keyedRows = createSubquery(trees, createKeySelect(trees, sample), source.deepCopy());
     ObjectNode sampledRows = createSubquery(trees, createLimitSelect(trees, sample), keyedRows);
     SyntaxTrees.replaceNode(source, sampledRows.put("alias", getSourceName(source)));

@@ -43,7 +43,26 @@ final class SyntaxTrees {
   @Nullable String formatQueryExactly(JsonNode tree) {
     String query = formatQuery(tree);
     String nodePath = "/statements/0/node";
-    return parseQuery(query).at(nodePath).equals(tree.at(nodePath)) ? query : null;
+    return unwrapValues(parseQuery(query).at(nodePath)).equals(unwrapValues(tree.at(nodePath)))
+        ? query
+        : null;
+  }
+
+  /** Removes, in place, the subquery that DuckDB prints around each VALUES list. */
+  private JsonNode unwrapValues(JsonNode tree) {
+    visitObjects(
+        tree,
+        node -> {
+          JsonNode values = node.path("subquery").path("node").path("from_table");
+          if (hasType(values, "EXPRESSION_LIST")) {
+            JsonNode wrapper = createSelect("FROM (VALUES (1)) AS valueslist").path("from_table");
+            wrapper.withObject("/subquery/node").set("from_table", values);
+            if (node.equals(wrapper)) {
+              replaceNode(node, values);
+            }
+          }
+        });
+    return tree;
   }
 
   /** Returns the name that DuckDB gives to a result column without an alias. */

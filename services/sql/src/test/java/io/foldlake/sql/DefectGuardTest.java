@@ -156,6 +156,10 @@ class DefectGuardTest {
           SELECT count(r.range) + max(len(range(1, 5, 2))) FROM (SELECT now() AS t, -INTERVAL 1 DAY AS i), range(t, t + 2 * i, i) r, range(0, 4, 2) s => 6
           SELECT json_merge_patch('{"a": null, "b": 1}', '{"b": null}') => {"a":null}
           SELECT json_merge_patch('{"a": 1}', NULL) IS NULL => true
+          SELECT count(DISTINCT t.x) FROM (VALUES (1), (2), (3)) t(x) USING SAMPLE 2 => 2
+          WITH v AS (VALUES (1), (2), (3)) SELECT count(col0) FROM v TABLESAMPLE 2 ROWS, (VALUES (1), (2)) t(x) => 4
+          SELECT 7 USING SAMPLE 5 => 7
+          SELECT count(*) USING SAMPLE 0 => 0
           WITH t AS (FROM range(100)) SELECT count(DISTINCT t.range) FROM t USING SAMPLE 7 ROWS => 7
           SELECT count(*) < 100 FROM (FROM range(1000)) WHERE range < 100 USING SAMPLE 100 => true
           SELECT count(*) FROM range(9) a TABLESAMPLE 2 ROWS, range(3) b TABLESAMPLE 5 ROWS => 6
