@@ -19,7 +19,9 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
  * The recent commits of every writer: those of a snapshot's chain, over a log-structured list of
@@ -41,10 +43,13 @@ final class WriterHistory {
   private final MetadataStore store;
   private final int blockBytes;
   private final BlockCache<BlockKey, IndexedBlock> cache;
+  private final BlockCache<BlockKey, ImmutableRoaringBitmap> filterCache;
 
   WriterHistory(MetadataStore store, int blockBytes) {
     this.store = store;
     this.blockBytes = blockBytes;
+    filterCache =
+        new BlockCache<>(store.cache(), CACHE_BYTES, ImmutableRoaringBitmap::serializedSizeInBytes);
     cache =
         new BlockCache<>(
             store.cache(),
@@ -107,7 +112,11 @@ final class WriterHistory {
 
   private List<TimedCommit> readCommits(WriterSegment segment, String writerId) {
     Block block = segment.findBlock(writerId);
-    if (block == null) {
+    if (block == null
+        || !segment
+            .filter()
+            .canContain(
+                WriterFilter.hashWriterId(writerId), page -> getFilterPage(segment.file(), page))) {
       return List.of();
     }
     IndexedBlock indexed = getBlock(segment, block);
@@ -115,6 +124,14 @@ final class WriterHistory {
     return position == null
         ? List.of()
         : TimedCommit.readCommits(indexed.input().forkAt(position), writerId);
+  }
+
+  private ImmutableRoaringBitmap getFilterPage(ObjectRef file, WriterFilter.Page page) {
+    return filterCache.getBlock(
+        new BlockKey(file, page.offset()),
+        () ->
+            new ImmutableRoaringBitmap(
+                ByteBuffer.wrap(store.readBlock(file, page.offset(), page.length()).readBytes())));
   }
 
   private IndexedBlock getBlock(WriterSegment segment, Block block) {
@@ -233,6 +250,7 @@ final class WriterHistory {
     private final ObjectRef file;
     private final List<ByteBuffer> encodedBlocks = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
+    private final LongStream.Builder writerHashes = LongStream.builder();
     private @Nullable MetadataOutput output;
     private String lastWriterId = "";
     private int sizeBytes;
@@ -250,6 +268,7 @@ final class WriterHistory {
       output.writeString(writerId);
       TimedCommit.writeCommits(output, commits);
       lastWriterId = writerId;
+      writerHashes.add(WriterFilter.hashWriterId(writerId));
       commitCount += commits.size();
       hasSourcePositions |= commits.getLast().commit().sourcePosition() != null;
       if (output.getSizeBytes() >= blockBytes) {
@@ -267,8 +286,21 @@ final class WriterHistory {
       }
     }
 
+    private WriterFilter.Page appendFilterPage(byte[] content) {
+      var pageOutput = new MetadataOutput(file);
+      pageOutput.writeBytes(content);
+      encodedBlocks.add(pageOutput.finishBlock());
+      var page = new WriterFilter.Page(sizeBytes, encodedBlocks.getLast().remaining());
+      sizeBytes += page.length();
+      return page;
+    }
+
     Optional<WriterSegment> writeSegment(long timestampMillis) {
       finishBlock();
+      WriterFilter filter =
+          blocks.size() > 1
+              ? WriterFilter.writeFilter(writerHashes.build().toArray(), this::appendFilterPage)
+              : WriterFilter.NONE;
       return blocks.isEmpty()
           ? Optional.empty()
           : Optional.of(
@@ -277,7 +309,8 @@ final class WriterHistory {
                   commitCount,
                   timestampMillis,
                   hasSourcePositions,
-                  List.copyOf(blocks)));
+                  List.copyOf(blocks),
+                  filter));
     }
   }
 }

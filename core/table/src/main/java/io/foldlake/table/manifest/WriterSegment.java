@@ -17,7 +17,8 @@ record WriterSegment(
     long commitCount,
     long timestampMillis,
     boolean hasSourcePositions,
-    List<Block> blocks) {
+    List<Block> blocks,
+    WriterFilter filter) {
   /**
    * A separately readable part, with the writers after the previous block up to {@code
    * lastWriterId}.
@@ -50,6 +51,7 @@ record WriterSegment(
           output.writeVarint(block.length());
           output.writeString(block.lastWriterId());
         });
+    filter.writeTo(output);
   }
 
   static WriterSegment readFrom(MetadataInput input) {
@@ -58,6 +60,7 @@ record WriterSegment(
         input.readVarint(),
         input.readVarint(),
         input.readInt() == 1,
-        input.readList(_ -> new Block(input.readInt(), input.readInt(), input.readString())));
+        input.readList(_ -> new Block(input.readInt(), input.readInt(), input.readString())),
+        WriterFilter.readFrom(input));
   }
 }

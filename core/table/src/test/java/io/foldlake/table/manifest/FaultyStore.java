@@ -14,6 +14,7 @@ final class FaultyStore implements ObjectStore {
   int operationCount;
   int failingOperationIndex = -1;
   long writtenBytes;
+  long rangeReadBytes;
 
   private void countOperation() {
     if (operationCount++ == failingOperationIndex) {
@@ -31,6 +32,7 @@ final class FaultyStore implements ObjectStore {
   @Override
   public ByteBuffer readRange(String name, long offset, int length) {
     countOperation();
+    rangeReadBytes += length;
     return delegate.readRange(name, offset, length);
   }
 

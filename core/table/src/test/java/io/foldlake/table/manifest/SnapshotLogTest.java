@@ -167,5 +167,18 @@ class SnapshotLogTest {
     assertThat(large.log.getTimestampMillis(large.head, 7))
         .isEqualTo(TableModel.CREATED_AT_MILLIS + 7);
     assertThat(large.store.operationCount - operationCount).isLessThanOrEqualTo(10);
+
+    long readBytes = large.store.rangeReadBytes;
+    for (int id = 1; id <= snapshotCount; id += 100) {
+      for (int index = 0; index < writersPerSnapshot; index++) {
+        assertThat(large.head.getWriterCommits(index + "-writer-" + id + "-new")).isEmpty();
+      }
+    }
+    // The commit of one writer takes over 30 bytes.
+    assertThat((large.store.rangeReadBytes - readBytes) / snapshotCount / writersPerSnapshot)
+        .isLessThan(15);
+    for (int id = 1; id <= snapshotCount; id++) {
+      assertThat(large.head.getWriterCommits(id % writersPerSnapshot + "-writer-" + id)).hasSize(1);
+    }
   }
 }
