@@ -49,6 +49,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [The Flight gateway's data path](flight-gateway.md)
 - [Scans and changelog reads through a gateway](scan-path.md)
 - [Single lookups](lookup-path.md)
+- [Lookups with a minimum snapshot](min-snapshot-lookups.md)
 - [What a single stream fetches](single-stream.md)
 - [Forty readers on small machines](fan-out.md)
 - [Reading changes and keys from their owners](partitioned-delivery.md)
