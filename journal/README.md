@@ -18,6 +18,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [A quota for spill files](spill-quota.md)
 - [Source positions](source-positions.md)
 - [Writer fencing](writer-fencing.md)
+- [Filters of writer segments](writer-filters.md)
 - [Conditional commits and row TTL](conditional-commits.md)
 - [Repeating a commit after a dropped column](repetitions-after-a-drop.md)
 
