@@ -1,7 +1,6 @@
 package io.foldlake.node;
 
 import io.foldlake.coordinator.ClusterMembership;
-import io.foldlake.gateway.actions.QueryActions;
 import io.foldlake.monitoring.ActivityCollector;
 import io.foldlake.monitoring.ClusterInspector;
 import io.foldlake.monitoring.ConsoleHandler;
@@ -43,8 +42,7 @@ final class NodeMonitoring implements AutoCloseable {
   }
 
   /** Adds the views of the whole cluster, which a gateway serves. */
-  void startConsole(
-      TableServer tableServer, ObjectStore store, NodeConfig config, QueryActions queries) {
+  void startConsole(TableServer tableServer, ObjectStore store, NodeConfig config) {
     var inspector =
         new ClusterInspector(
             scheduler,
@@ -57,7 +55,7 @@ final class NodeMonitoring implements AutoCloseable {
     statistics.setDiagnosisSource(() -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
     http.addLazyHandler(
         ConsoleHandler.PATH_PREFIXES,
-        () -> new ConsoleHandler(inspector, NodeMonitoring::isTableVisible, queries::listQueries));
+        () -> new ConsoleHandler(inspector, NodeMonitoring::isTableVisible));
   }
 
   /** Returns whether the caller of the current request may see the table. */

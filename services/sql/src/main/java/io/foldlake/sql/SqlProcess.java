@@ -154,7 +154,7 @@ final class SqlProcess {
   }
 
   /** Runs a query on the calling thread, until the process has finished with it. */
-  QueryDescription runQuery(Query query, TrialExecution trial) throws InterruptedException {
+  QueryDescription runQuery(Query query) throws InterruptedException {
     ProcessConnection connection;
     while ((connection = idleConnections.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
         == null) {
@@ -163,24 +163,22 @@ final class SqlProcess {
         throw exitError.join();
       }
     }
-    long queryId = query.getQueryId();
-    queries.put(queryId, query);
-    trial.runOnPreemption(() -> scheduler.schedule(Duration.ZERO, () -> interruptQuery(queryId)));
-    var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(queryId));
+    queries.put(query.getQueryId(), query);
+    var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(query));
     try {
       spillSpace.watchQuery(
           query, Objects.requireNonNull(spillDirectoriesByConnection.get(connection)));
       ProcessMessage outcome =
           query.exchangeMessages(
-              connection, trial, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
+              connection, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
       idleConnections.push(connection);
       connection = null;
-      return query.convertOutcome(outcome, trial);
+      return query.convertOutcome(outcome);
     } catch (UncheckedIOException _) {
       process.destroyForcibly();
       throw exitError.join();
     } finally {
-      queries.remove(queryId);
+      queries.remove(query.getQueryId());
       if (connection != null) {
         connection.close();
         stopProcess("a connection to it failed");
@@ -189,23 +187,22 @@ final class SqlProcess {
   }
 
   /** DuckDB forgets an interrupt when it starts a statement, so an interrupt is repeated. */
-  private void interruptQuery(long queryId) {
-    Query query = queries.get(queryId);
-    if (query == null) {
+  private void interruptQuery(Query query) {
+    if (!queries.containsKey(query.getQueryId())) {
       return;
     }
-    if (query.getOutcome().isDone() && query.recordInterrupt(POLL_INTERVAL)) {
+    if (query.recordInterrupt(POLL_INTERVAL)) {
       stopProcess("a cancelled query did not stop");
       return;
     }
     try {
       synchronized (interrupts) {
-        interrupts.writeLong(queryId);
+        interrupts.writeLong(query.getQueryId());
         interrupts.flush();
       }
-      scheduler.schedule(POLL_INTERVAL, () -> interruptQuery(queryId));
+      scheduler.schedule(POLL_INTERVAL, () -> interruptQuery(query));
     } catch (IOException e) {
-      LOG.debug("the SQL process ended before query_id={} was interrupted", queryId, e);
+      LOG.debug("the SQL process ended before query_id={} was interrupted", query.getQueryId(), e);
     }
   }
 

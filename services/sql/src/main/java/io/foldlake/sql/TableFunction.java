@@ -9,8 +9,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The table functions of docs/using/sql.md. All but {@code tables} and {@code queries} first take
- * the name of a table.
+ * The table functions of docs/using/sql.md. All but {@code tables} first take the name of a table.
  */
 enum TableFunction {
   READ_TABLE,
@@ -19,7 +18,6 @@ enum TableFunction {
   AT_TAG,
   CHANGES,
   TABLES,
-  QUERIES,
   SNAPSHOTS,
   FILES,
   CONSUMERS,
@@ -42,7 +40,7 @@ enum TableFunction {
 
   List<ColumnType> getParameterTypes() {
     return switch (this) {
-      case TABLES, QUERIES -> List.of();
+      case TABLES -> List.of();
       case READ_TABLE, SNAPSHOTS, FILES, CONSUMERS, TAGS, INFORMATION_SCHEMA -> List.of(STRING);
       case AT_SNAPSHOT -> List.of(STRING, BIGINT);
       case AT_TIME -> List.of(STRING, INSTANT);

@@ -120,7 +120,7 @@ final class TableScan {
           batch = batches.next();
           batchCount++;
           nextRow = 0;
-          query.recordInputRows(batch.rowCount());
+          query.getCatalog().getCounters().inputRows.add(batch.rowCount());
           if (batch.rowCount() == 0 && output.getSizeBytes() > 0) {
             break;
           }

@@ -48,7 +48,6 @@ public final class FoldlakeCommand {
             NodeCommand.class,
             CredentialsCommand.class,
             TokenCommand.class,
-            QueryCommand.class,
             TableCommand.class,
             GetCommand.class,
             ScanCommand.class,
