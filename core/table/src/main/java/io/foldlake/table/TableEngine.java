@@ -378,14 +378,9 @@ public final class TableEngine {
     return new BucketPreloader(sliceStore);
   }
 
-  /** See {@link SliceStore#getDataFileBytes}. */
-  public int getDataFileBytes(ObjectRef file) {
-    return sliceStore.getDataFileBytes(file);
-  }
-
-  /** See {@link SliceStore#readDataRange}. */
+  /** Reads stored bytes, bypassing caches. */
   public ByteBuffer readFileRange(ObjectRef file, long offset, int length) {
-    return sliceStore.readDataRange(file, offset, length);
+    return objects.readRange(file, offset, length);
   }
 
   /**

@@ -24,13 +24,10 @@ public final class SparseFiles {
 
   private SparseFiles() {}
 
-  /**
-   * Returns the files of which {@code buckets} use some slices, but not all, and the unflushed
-   * ones, which have before-images.
-   */
+  /** Returns the files of which {@code buckets} use some slices, but not all. */
   public static Set<Long> findPartlyLiveFileIds(List<BucketState> buckets) {
     return computeLiveFractions(buckets).entrySet().stream()
-        .filter(entry -> entry.getValue() < 1 || entry.getKey().isChangelog())
+        .filter(entry -> entry.getValue() < 1)
         .map(entry -> entry.getKey().id())
         .collect(Collectors.toSet());
   }

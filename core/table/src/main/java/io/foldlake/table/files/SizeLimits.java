@@ -25,11 +25,6 @@ public record SizeLimits(long sliceBytes, int batchRowCount) {
     return sliceBytes / 128;
   }
 
-  /** Returns the most old and new rows of a changelog file that replaces a data file. */
-  public long getUnflushedFileBytes() {
-    return sliceBytes / 8;
-  }
-
   /** Returns the size of a batch that a merge or a scan decodes. */
   public long getBatchBytes() {
     return sliceBytes / 16;

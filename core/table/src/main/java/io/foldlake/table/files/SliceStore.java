@@ -9,7 +9,6 @@ import io.foldlake.format.parquet.PageCache;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ public final class SliceStore {
   public record Caches(
       BoundedCache<ObjectRef, ResidentFile> residentFiles,
       BoundedCache<ObjectRef, DataFile> openFiles,
-      BoundedCache<ObjectRef, ByteBuffer> convertedFiles,
       PageCache pages) {}
 
   private final TableObjects objects;
@@ -81,10 +79,7 @@ public final class SliceStore {
     }
     DataFile opened =
         DataFile.openFile(
-            file.getName(objects.tableId()),
-            getDataFileBytes(file),
-            createReader(file),
-            caches.pages());
+            file.getName(objects.tableId()), file.sizeBytes(), createReader(file), caches.pages());
     DataFile openedMeanwhile = findOpenFile(file);
     if (openedMeanwhile != null) {
       opened.releaseCache();
@@ -132,7 +127,6 @@ public final class SliceStore {
   public void releaseMemory() {
     caches.residentFiles().removeValuesOf(this);
     caches.openFiles().removeValuesOf(this);
-    caches.convertedFiles().removeValuesOf(this);
   }
 
   void cacheResidentFile(ObjectRef file, ResidentFile resident) {
@@ -150,32 +144,9 @@ public final class SliceStore {
     caches.openFiles().putValue(this, file, dataFile, dataFile.getResidentSizeBytes());
   }
 
-  /** Returns the size of the data file that {@code file} is or stands for. */
-  public int getDataFileBytes(ObjectRef file) {
-    return file.isChangelog() ? convertFile(file).remaining() : file.sizeBytes();
-  }
-
-  private ByteBuffer convertFile(ObjectRef file) {
-    ByteBuffer content = caches.convertedFiles().getValue(file);
-    if (content == null) {
-      content = UnflushedFile.convertToDataFile(objects.readRange(file, 0, file.sizeBytes()));
-      caches.convertedFiles().putValue(this, file, content, content.remaining());
-    }
-    return content;
-  }
-
-  /** Reads a range of the data file that {@code file} is or stands for. */
-  public ByteBuffer readDataRange(ObjectRef file, long offset, int length) {
-    if (!file.isChangelog()) {
-      return objects.readRange(file, offset, length);
-    }
-    // A cached page must not retain the whole file.
-    return ByteBuffer.allocate(length).put(convertFile(file).slice((int) offset, length)).flip();
-  }
-
   private RangeReader createReader(ObjectRef file) {
-
+    String name = file.getName(objects.tableId());
     return new ConcurrentRangeReader(
-        (offset, length) -> readDataRange(file, offset, length), getScheduler());
+        (offset, length) -> objects.store().readRange(name, offset, length), getScheduler());
   }
 }

@@ -4,7 +4,6 @@ import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
-import io.foldlake.runtime.RecordCodec;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.UploadQueue;
@@ -216,21 +215,6 @@ final class ChangelogPart {
     oldRowBytes += oldRows.sizeBytes();
     nextKey = endKey;
     return true;
-  }
-
-  /** Returns whether all changes so far are in the open file, and that is cheap to convert. */
-  boolean hasOneSmallFile() {
-    return files.isEmpty()
-        && changeCount > 0
-        && oldRowBytes + incoming.rows().rows().getSizeBytes()
-            <= store.getLimits().getUnflushedFileBytes();
-  }
-
-  /** Like {@link #flushFile}, for a file that also stands for the data file of its new rows. */
-  ObjectRef flushSharedFile() {
-    writer.setTableSchema(RecordCodec.encodeRecord(schema));
-    flushFile();
-    return files.getLast().file();
   }
 
   void flushFile() {

@@ -192,7 +192,13 @@ public final class GarbageCollector {
     if (previous.snapshotFloor() < current.snapshotFloor()) {
       expireSnapshots(previous.snapshotFloor(), current, deleter);
     }
-    expireChangelog(previous.changelogFloor(), current, deleter);
+    snapshotLog.visitEntries(
+        head,
+        previous.changelogFloor() + 1,
+        current.changelogFloor(),
+        entry ->
+            ChangelogFile.streamObjects(entry.summary().changelogFiles())
+                .forEach(deleter::addObject));
     NavigableSet<Long> taggedIds = new TreeSet<>(current.taggedSnapshotIds());
     snapshotLog.visitIndexPages(
         head,
@@ -213,7 +219,8 @@ public final class GarbageCollector {
    */
   private void expireSnapshots(long previousFloor, Retention current, BatchDeleter deleter) {
     Snapshot head = current.head();
-    NavigableSet<Long> retainedIds = collectBaseIds(current);
+    NavigableSet<Long> retainedIds = new TreeSet<>(current.taggedSnapshotIds());
+    retainedIds.add(current.snapshotFloor());
     long firstRetainedId =
         Objects.requireNonNullElse(retainedIds.floor(previousFloor), previousFloor);
     Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
@@ -224,42 +231,12 @@ public final class GarbageCollector {
     objectsBySnapshotId = retainedObjects;
     Consumer<ObjectRef> deleteIfUnreferenced =
         object -> {
-          if (!object.isChangelog()
-              && retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
+          if (retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
             deleter.addObject(object);
           }
         };
     previousObjects.forEach(deleteIfUnreferenced);
     visitAddedObjects(head, previousFloor + 1, current.snapshotFloor() - 1, deleteIfUnreferenced);
-  }
-
-  /**
-   * The snapshots whose slices name a changelog file are consecutive from its own. So it is live
-   * only if the first retained one from there names it. It then becomes an orphan later.
-   */
-  private void expireChangelog(long previousFloor, Retention current, BatchDeleter deleter) {
-    NavigableSet<Long> retainedIds = collectBaseIds(current);
-    Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
-    snapshotLog.visitEntries(
-        current.head(),
-        previousFloor + 1,
-        current.changelogFloor(),
-        entry -> {
-          Set<ObjectRef> liveObjects =
-              retainedObjects.computeIfAbsent(
-                  Objects.requireNonNull(retainedIds.ceiling(entry.summary().snapshotId())),
-                  snapshotId -> listObjects(current.head(), snapshotId));
-          ChangelogFile.streamObjects(entry.summary().changelogFiles())
-              .filter(object -> !liveObjects.contains(object))
-              .forEach(deleter::addObject);
-        });
-  }
-
-  /** Returns the ids of the tagged snapshots and of the one at the floor. */
-  private static NavigableSet<Long> collectBaseIds(Retention retention) {
-    NavigableSet<Long> snapshotIds = new TreeSet<>(retention.taggedSnapshotIds());
-    snapshotIds.add(retention.snapshotFloor());
-    return snapshotIds;
   }
 
   private Set<ObjectRef> listObjects(Snapshot head, long snapshotId) {
@@ -277,10 +254,7 @@ public final class GarbageCollector {
         lastSnapshotId,
         entry -> {
           visitor.accept(entry.manifest());
-          // The changelog floor keeps the unflushed files of these snapshots.
-          entry.summary().addedObjects().stream()
-              .filter(object -> !object.isChangelog())
-              .forEach(visitor);
+          entry.summary().addedObjects().forEach(visitor);
         });
   }
 
@@ -296,33 +270,14 @@ public final class GarbageCollector {
   public Inventory compareWithStore(Retention retention) {
     LongStream.Builder hashes = LongStream.builder();
     Consumer<ObjectRef> addHash = object -> hashes.add(hashName(object.getName(tableId)));
-    Set<ObjectRef> headObjects = snapshotLog.listObjects(retention.head());
-    long liveBytes = headObjects.stream().mapToLong(ObjectRef::sizeBytes).sum();
     var snapshotSizes = new LongSummaryStatistics();
     var changelogSizes = new LongSummaryStatistics();
-    Consumer<ObjectRef> addSnapshotObject =
-        addHash.andThen(object -> snapshotSizes.accept(object.sizeBytes()));
-    // An unflushed file counts once: with the head, the floor or a tag, and else as changelog.
-    Set<ObjectRef> unflushedFiles = new LinkedHashSet<>();
-    headObjects.stream().filter(ObjectRef::isChangelog).forEach(unflushedFiles::add);
     visitSnapshotObjects(
-        retention,
-        object -> {
-          if (object.isChangelog()) {
-            unflushedFiles.add(object);
-          } else {
-            addSnapshotObject.accept(object);
-          }
-        });
-    unflushedFiles.forEach(addSnapshotObject);
+        retention, addHash.andThen(object -> snapshotSizes.accept(object.sizeBytes())));
     visitChangelogObjects(
-        retention,
-        object -> {
-          if (!unflushedFiles.contains(object)) {
-            addHash.accept(object);
-            changelogSizes.accept(object.sizeBytes());
-          }
-        });
+        retention, addHash.andThen(object -> changelogSizes.accept(object.sizeBytes())));
+    long liveBytes =
+        snapshotLog.listObjects(retention.head()).stream().mapToLong(ObjectRef::sizeBytes).sum();
     // Hashes take a twentieth of the memory of names. A collision can only keep an orphan, or hide
     // a missing object.
     long[] liveHashes = hashes.build().toArray();

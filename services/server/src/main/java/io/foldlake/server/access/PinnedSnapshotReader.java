@@ -99,11 +99,6 @@ final class PinnedSnapshotReader implements SnapshotReader {
   }
 
   @Override
-  public int getDataFileBytes(ObjectRef file) {
-    return readFiles(() -> engine.getDataFileBytes(file));
-  }
-
-  @Override
   public DataFile openDataFile(ObjectRef file) {
     return readFiles(() -> engine.openDataFile(file));
   }

@@ -35,13 +35,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Serves prepare requests: it cuts the staged rows into chunks of bounded size, and fetches and
  * prepares them in parallel.
  */
 final class Preparer {
+  /**
+   * The peak heap of a chunk in units of its staged size: the rows, old rows, changelog and encoded
+   * files.
+   */
+  private static final int CHUNK_MEMORY_FACTOR = 6;
+
   /** Early chunks are this much smaller, so that several fit into their share of the memory. */
   private static final int EARLY_CHUNKS_PER_CHUNK = 4;
 
@@ -55,7 +63,9 @@ final class Preparer {
   private final ServerContext context;
   private final ServerSettings settings;
   private final ServerCounters counters;
-  private final PrepareMemory memory;
+  private final int memoryKibibytes;
+  private final Semaphore memory;
+  private final Semaphore earlyMemory;
   private final EarlyChunkCache earlyChunks;
 
   private record Chunk(KeyPosition from, KeyPosition to, long sizeBytes) {}
@@ -75,7 +85,9 @@ final class Preparer {
     this.context = context;
     this.settings = settings;
     this.counters = counters;
-    memory = new PrepareMemory(settings.prepareBytes());
+    memoryKibibytes = (int) Math.max(1, settings.prepareBytes() >> 10);
+    memory = new Semaphore(memoryKibibytes, true);
+    earlyMemory = new Semaphore(getEarlyMemoryKibibytes(), true);
     earlyChunks = new EarlyChunkCache(context.scheduler());
   }
 
@@ -162,17 +174,17 @@ final class Preparer {
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
     List<Chunk> plannedChunks = planChunks(request, buckets, settings.maxChunkBytes());
-    long totalBytes = plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum();
-    PrepareMemory.Account account = memory.openAccount(totalBytes);
     // Files that wait for slow storage must stay within the budget, if together they can exceed it.
-    boolean awaitsFiles = totalBytes > settings.prepareBytes() / 2;
+    boolean awaitsFiles =
+        plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum() > settings.prepareBytes() / 2;
     List<TableEngine.PreparedChunk> chunks =
         runTasks(
             plannedChunks,
             settings.coreCount() + 1,
             chunk ->
-                account.runChunk(
-                    chunk.sizeBytes(),
+                runWithMemory(
+                    memory,
+                    countPermits(chunk.sizeBytes(), memoryKibibytes),
                     () -> {
                       TableEngine.PreparedChunk prepared =
                           table
@@ -194,16 +206,14 @@ final class Preparer {
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
     var baseStates = new ConditionBases(table, request);
-    List<Chunk> chunks = planChunks(request, buckets, settings.maxChunkBytes());
-    PrepareMemory.Account account =
-        memory.openAccount(chunks.stream().mapToLong(Chunk::sizeBytes).sum());
     return Vote.combineVotes(
         runTasks(
-            chunks,
+            planChunks(request, buckets, settings.maxChunkBytes()),
             settings.coreCount() + 1,
             chunk ->
-                account.runChunk(
-                    chunk.sizeBytes(),
+                runWithMemory(
+                    memory,
+                    countPermits(chunk.sizeBytes(), memoryKibibytes),
                     () ->
                         table
                             .engine()
@@ -239,7 +249,7 @@ final class Preparer {
                 cachedChunks,
                 settings.coreCount() + 1,
                 chunk ->
-                    memory.runEarlyChunk(
+                    runWithEarlyMemory(
                         chunk.getSizeBytes(),
                         () -> chunk.advanceBase(base.buckets(), base.epoch()))));
     runTasks(
@@ -249,7 +259,7 @@ final class Preparer {
                 Math.ceilDiv(settings.maxChunkBytes(), EARLY_CHUNKS_PER_CHUNK)),
             taskCount,
             chunk ->
-                memory.runEarlyChunk(
+                runWithEarlyMemory(
                     chunk.sizeBytes(),
                     () -> {
                       List<TableEngine.CommitRows> rows =
@@ -368,6 +378,29 @@ final class Preparer {
         Math.max(
             chunk.sizeBytes(), Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()));
     return FETCH_TIMEOUT.plus(getMinGrace(request)).plusNanos(sizeBytes * FETCH_NANOS_PER_BYTE);
+  }
+
+  /** Large commits leave a third of the memory to the groups that are published meanwhile. */
+  private int getEarlyMemoryKibibytes() {
+    return Math.max(1, memoryKibibytes / 3 * 2);
+  }
+
+  private static int countPermits(long chunkBytes, int maxKibibytes) {
+    return Math.clamp((chunkBytes * CHUNK_MEMORY_FACTOR) >> 10, 1, maxKibibytes);
+  }
+
+  private <R> R runWithEarlyMemory(long chunkBytes, Supplier<R> task) {
+    int permitCount = countPermits(chunkBytes, getEarlyMemoryKibibytes());
+    return runWithMemory(earlyMemory, permitCount, () -> runWithMemory(memory, permitCount, task));
+  }
+
+  private static <R> R runWithMemory(Semaphore budget, int permitCount, Supplier<R> task) {
+    budget.acquireUninterruptibly(permitCount);
+    try {
+      return task.get();
+    } finally {
+      budget.release(permitCount);
+    }
   }
 
   private List<TableEngine.CommitRows> fetchRows(
