@@ -25,14 +25,3 @@ Alternatives that were considered and not built:
 
 - **Slots for each owner,** against silent owners. A table with several owners would hold the slots of the healthy ones. A timeout of the slot needs no knowledge of the cause.
 - **Exact fair queuing.** A table's cost grows with its group, and so with its wait. Among 500 tables, one with ten times the cost would wait for ten cycles, so the delay is capped.
-
-## The interval
-
-The same 80 commits a second gave 5 or 40 snapshots, because a short group made the next one short. Now the interval is eight times a round's duration for each owner.
-A group closes earlier if none of its commits arrived during the previous round and it is as large as that group, so the groups of scheduled writers never shrink by this rule.
-It also closes 12 ms after a writer of the previous group returns, if no writer pipelines. `CommitQueueTest` models both; they are not measured on processes.
-
-## Fixed costs
-
-At 500 tables the cluster made 1,100 polls, 820 table reads and 130 session starts a second. Idle polls are now held longer, check the term in the heartbeats' view,
-and keep their sessions. Concurrent head updates share a log entry. The gain of these changes is not measured.

@@ -1,6 +1,5 @@
 package io.foldlake.cluster;
 
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -23,11 +22,6 @@ public interface Membership {
    * view is empty.
    */
   long getClusterTimeMillis();
-
-  /** Returns whether a coordinator leader has answered a heartbeat within {@code duration}. */
-  default boolean hasReachedLeaderWithin(Duration duration) {
-    return false;
-  }
 
   /** Calls {@code listener}, which must not block, after each change of the view. */
   void addViewListener(Consumer<ClusterView> listener);

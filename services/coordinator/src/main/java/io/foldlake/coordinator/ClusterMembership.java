@@ -97,7 +97,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     return true;
   }
 
-  @Override
+  /** Returns whether a coordinator leader has answered a heartbeat within {@code duration}. */
   public boolean hasReachedLeaderWithin(Duration duration) {
     return viewVersion != ViewDelta.NO_VERSION
         && client.getScheduler().getNanoTime() - answeredAtNanos <= duration.toNanos();

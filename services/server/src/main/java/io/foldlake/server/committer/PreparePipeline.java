@@ -264,7 +264,7 @@ final class PreparePipeline {
     rounds.addLast(round);
   }
 
-  int countOwners(BitSet buckets) {
+  private int countOwners(BitSet buckets) {
     return (int)
         assignment.getBucketsByOwner().values().stream().filter(buckets::intersects).count();
   }
@@ -323,7 +323,7 @@ final class PreparePipeline {
   }
 
   /** Returns the outcome of the oldest round on {@code head}, or null while it has none. */
-  @Nullable PrepareOutcome pollOldestRound(Snapshot head, boolean isNodeOverloaded) {
+  @Nullable PrepareOutcome pollOldestRound(Snapshot head) {
     if (vote != null) {
       PrepareOutcome outcome = vote.round().pollOutcome(term.isStopping());
       if (!(outcome instanceof PrepareOutcome.Prepared)) {
@@ -341,8 +341,7 @@ final class PreparePipeline {
     hasRepeatedCalls |= prepare.hasRepeatedCalls();
     if (outcome instanceof PrepareOutcome.Prepared) {
       long prepareNanos = context.scheduler().getNanoTime() - round.group().getCloseNanos();
-      // More owners make each snapshot more expensive, which an overloaded node cannot afford.
-      assignment.recordPrepareTime(isNodeOverloaded ? 0 : prepareNanos);
+      assignment.recordPrepareTime(prepareNanos);
       counters.addCount("prepare_us", prepareNanos / 1000);
     }
     return outcome;

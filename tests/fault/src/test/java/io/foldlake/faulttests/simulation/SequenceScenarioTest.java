@@ -98,13 +98,7 @@ class SequenceScenarioTest {
                           .call(
                               deposed.getAddress(),
                               CommitterProtocol.POLL,
-                              new CommitterProtocol.PollRequest(
-                                  sessionId,
-                                  0,
-                                  1,
-                                  -1,
-                                  CommitterProtocol.POLL_HOLD_TIME.toMillis(),
-                                  0),
+                              new CommitterProtocol.PollRequest(sessionId, 0, 1, -1, 0),
                               timeout)
                           .join()
                           .outcomes()));
