@@ -293,8 +293,7 @@ final class CommitterChannel {
             current.outcomeCount,
             head.getSnapshotId(),
             current.assignmentVersion,
-            head.getReaderCount(),
-            head.requestVersions());
+            head.getReaderCount());
     CompletableFuture<CommitterProtocol.PollResponse> poll =
         context
             .callNode(
@@ -332,9 +331,6 @@ final class CommitterChannel {
     }
     for (ByteBuffer changes : response.changes()) {
       head.addChanges(RecordCodec.decodeRecord(changes, CommitterProtocol.PublishedChanges.class));
-    }
-    if (response.versions() != null) {
-      head.setVersions(response.versions());
     }
     head.observeHead(response.snapshotId(), response.manifestName());
     response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));

@@ -98,8 +98,7 @@ class SequenceScenarioTest {
                           .call(
                               deposed.getAddress(),
                               CommitterProtocol.POLL,
-                              new CommitterProtocol.PollRequest(
-                                  sessionId, 0, 1, -1, 0, Long.MAX_VALUE),
+                              new CommitterProtocol.PollRequest(sessionId, 0, 1, -1, 0),
                               timeout)
                           .join()
                           .outcomes()));
