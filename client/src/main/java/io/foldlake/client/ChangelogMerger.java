@@ -99,7 +99,6 @@ final class ChangelogMerger implements AutoCloseable {
     }
     if (unfinished.isEmpty()) {
       position = snapshotId;
-      locator.confirmLocations(batch.message().metadata());
       if (batch.isSchemaChange()) {
         // An Arrow stream has one schema, so the next snapshot needs new calls.
         close();

@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,11 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class GatewayPool implements AutoCloseable {
+  private static final long CHECK_INTERVAL_MILLIS = 50;
 
-  /** Bounds the connections of one client, other than those to the owners that it reads from. */
+  /** Bounds the connections of one client, and so of a large cluster. */
   private static final int MAX_DISCOVERED_COUNT = 16;
 
-  private static final int MIN_WINDOW_BYTES = 256 << 10;
+  /** The same bound for a client that reads, which also connects to the owners of buckets. */
+  private static final int MAX_OWNER_COUNT = 64;
 
   private static final int MAX_WINDOW_BYTES = 4 << 20;
   private static final int TOTAL_WINDOW_BYTES = 32 << 20;
@@ -44,8 +48,7 @@ final class GatewayPool implements AutoCloseable {
   private final int configuredCount;
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
-  private final Runnable check = this::checkGateways;
-  private boolean isClosed;
+  private final ScheduledExecutorService timer;
   private volatile Map<String, String> endpointsByNodeId = Map.of();
   private volatile Map<String, String> nodeIdsByEndpoint = Map.of();
   private volatile @Nullable SslContext tlsContext;
@@ -59,7 +62,18 @@ final class GatewayPool implements AutoCloseable {
         .endpoints()
         .forEach(endpoint -> addGateway(Endpoint.parseEndpoint(endpoint).toString()));
     configuredCount = gateways.size();
-    ClientTimer.addCheck(check);
+    timer =
+        Executors.newSingleThreadScheduledExecutor(task -> {
+          Thread thread = new Thread(task, "foldlake-client-timer");
+          thread.setDaemon(true);
+          return thread;
+        });
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::checkGateways,
+            CHECK_INTERVAL_MILLIS,
+            CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   List<Gateway> listGateways() {
@@ -120,10 +134,12 @@ final class GatewayPool implements AutoCloseable {
    */
   synchronized @Nullable Gateway findNodeGateway(String nodeId) {
     String endpoint = endpointsByNodeId.get(nodeId);
-    if (endpoint == null || isClosed) {
+    if (endpoint == null || timer.isShutdown()) {
       return null;
     }
-    addGateway(endpoint);
+    if (gateways.size() < configuredCount + MAX_OWNER_COUNT) {
+      addGateway(endpoint);
+    }
     Gateway gateway = gatewaysByEndpoint.get(endpoint);
     return gateway != null && gateway.getHealth() == Gateway.Health.HEALTHY ? gateway : null;
   }
@@ -147,16 +163,6 @@ final class GatewayPool implements AutoCloseable {
   }
 
   private void checkGateways() {
-    long nowNanos = System.nanoTime();
-    if (gateways.stream().anyMatch(gateway -> gateway.needsCheck(nowNanos))) {
-      runFailureDetectors();
-    }
-    if (options.isDiscoveryEnabled() && nowNanos - nextDiscoveryNanos > 0) {
-      var unused = discoverGateways();
-    }
-  }
-
-  private void runFailureDetectors() {
 
     // Of the two healthiest gateways, one is the best alternative to any gateway.
     List<Map.Entry<Gateway, Gateway.Health>> best =
@@ -173,6 +179,9 @@ final class GatewayPool implements AutoCloseable {
           suspicionTimeout);
     }
     requestLivenessReport();
+    if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
+      var unused = discoverGateways();
+    }
   }
 
   /** While a gateway is silent, asks others whether its node has failed. */
@@ -243,7 +252,7 @@ final class GatewayPool implements AutoCloseable {
     }
     Collections.shuffle(aliveEndpoints);
     for (String endpoint : aliveEndpoints) {
-      if (!isClosed && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
+      if (!timer.isShutdown() && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
         addGateway(endpoint);
       }
     }
@@ -279,14 +288,13 @@ final class GatewayPool implements AutoCloseable {
 
   /** A reader has a stream on each node, so the window of a new connection bounds their sum. */
   private int getWindowBytes() {
-    int nodeCount = Math.max(1, endpointsByNodeId.size());
-    return Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeCount));
+    int nodeCount = Math.max(1, Math.min(endpointsByNodeId.size(), MAX_OWNER_COUNT));
+    return Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeCount);
   }
 
   @Override
   public synchronized void close() {
-    isClosed = true;
-    ClientTimer.removeCheck(check);
+    timer.shutdownNow();
     gateways.forEach(Gateway::closeGateway);
   }
 }

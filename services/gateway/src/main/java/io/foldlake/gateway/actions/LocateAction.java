@@ -26,8 +26,6 @@ public final class LocateAction {
     Long afterSnapshotId =
         request.allowFields("after_snapshot_id").findSnapshotId("after_snapshot_id");
     TableHandle table = context.openTable(request);
-    // Read first, so that the version is never newer than the owners.
-    int routingVersion = table.getRoutingVersion();
     List<String> owners = table.getBucketOwners();
     RoutingHints hints = table.getRoutingHints();
     return buildObject(
@@ -48,8 +46,6 @@ public final class LocateAction {
                     "lookups",
                     relay.getValue().takesLookups()))
             .toList(),
-        "routing_version",
-        routingVersion,
         "partitioned",
         afterSnapshotId != null
             && shouldPartition(table, afterSnapshotId, Set.copyOf(owners).size()));

@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeSender {
   private static final int MAX_CONVERSION_COUNT = 4;
 
-  /** Sending and unpacking this many unneeded bytes costs about as much as a message. */
-  private static final int MAX_MASKED_BYTES = 16 << 10;
-
   /** What a stream selects, and the form in which it receives that. */
   record Options(
       FileSelection files,
@@ -102,15 +99,7 @@ final class ChangeSender {
   }
 
   void sendEndOfSnapshot(long snapshotId) {
-    sendMetadata(("{" + formatMarker(snapshotId) + "}").getBytes(StandardCharsets.UTF_8));
-  }
-
-  private String formatMarker(long snapshotId) {
-    return "\"end_of_snapshot\":"
-        + snapshotId
-        + (options.files().isPartition()
-            ? ",\"routing_version\":" + table.getRoutingVersion()
-            : "");
+    sendMetadata(BatchSender.encodeMetadata("end_of_snapshot", snapshotId));
   }
 
   /**
@@ -179,27 +168,16 @@ final class ChangeSender {
     return true;
   }
 
-  /**
-   * Returns the stored bytes of the selected columns, with a mask for other buckets' rows, or null
-   * if they need a conversion.
-   */
+  /** Returns the stored bytes of the selected columns, or null if they need a conversion. */
   private @Nullable SendableBatch findSendableBatch(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    if (options.appendsCommitTime()) {
+    if (options.appendsCommitTime() || batch.countChanges(buckets) < batch.countChanges()) {
       return null;
     }
     EncodedBatch selected = batch.selectStoredColumns(columns);
-    if (selected == null || !selected.isReadableAs(options.encoding())) {
-      return null;
-    }
-    int changeCount = batch.countChanges(buckets);
-    long otherCount = (long) batch.countChanges() - changeCount;
-    boolean isWasteful =
-        otherCount > changeCount
-            && otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES;
-    return isWasteful || (otherCount > 0 && !options.files().acceptsMasks())
-        ? null
-        : new SendableBatch(selected, stored.memory(), batch.getRowMask(buckets));
+    return selected != null && selected.isReadableAs(options.encoding())
+        ? new SendableBatch(selected, stored.memory(), batch.getRowMask())
+        : null;
   }
 
   private BatchConverter createConverter(ChangelogBatch batch) {
@@ -303,7 +281,7 @@ final class ChangeSender {
       fields.add("\"first_bucket\":" + stored.fileFirstBucket());
     }
     if (stored.endsSnapshot() && unsentChanges == null) {
-      fields.add(formatMarker(stored.snapshotId()));
+      fields.add("\"end_of_snapshot\":" + stored.snapshotId());
     }
     if (rowMask != null) {
       fields.add(

@@ -36,7 +36,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -296,11 +295,6 @@ final class ClusterTable implements TableHandle {
   @Override
   public RoutingHints getRoutingHints() {
     return channel.getHints();
-  }
-
-  @Override
-  public int getRoutingVersion() {
-    return Objects.hash(channel.getBucketOwners(), channel.getHints().relays());
   }
 
   @Override
