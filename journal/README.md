@@ -154,3 +154,5 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [1,000 nodes](thousand-nodes.md)
 - [Figures on one machine before 0.1.0](earlier-performance.md)
 - [Figures on many machines before 0.1.0](earlier-scale.md)
+
+[withdrawn-drafts.md](withdrawn-drafts.md) names the commits of unfinished designs.
