@@ -56,3 +56,17 @@ Through stock pyarrow Flight, with 8 synchronous writers beside it, the commit t
 
 Both halves of the rule were removed in turn. Without "old row in a removed slice" the simulation failed at seed 15, and
 without "occurs in an added slice" on 14 of 30 seeds.
+
+## Several at a time
+
+Simulation seed 48 missed the goodput check. With chunks of 64 bytes, most of its commits are large, and those of 500 bytes queued behind ones of 15 KB that took 3 s each.
+At real sizes, a commit of 128 MiB waited in the same way for one of 2 GiB.
+
+| Option | Seeds that miss the check, with chunks forced to 64 bytes |
+|---|---|
+| One large commit at a time | 1 of 90 (seed 1087) |
+| One more early chunk in flight, to hide its fetch and sync | 1 of 90 (seed 1087). Seed 48 passed, but only through another schedule |
+| **One large commit of each size class, bounded by the powers of four** | 0 of 150, which include those 90 |
+
+The counts are too small to prove a rate, so `CommitDelayScenarioTest` holds one commit's write and requires the other's publication.
+No new protocol was needed: a preparation already follows whatever other commits publish. Without classes, equal bulk loads would resolve each other's keys again.

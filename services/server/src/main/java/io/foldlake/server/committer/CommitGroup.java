@@ -69,7 +69,7 @@ final class CommitGroup {
   /** Whether an isolated commit was reached, which no later commit passes. */
   private boolean isClosed;
 
-  private @Nullable PendingCommit nextLargeCommit;
+  private final List<PendingCommit> largeCommits = new ArrayList<>();
   private @Nullable TableDefinition newDefinition;
 
   /**
@@ -222,9 +222,9 @@ final class CommitGroup {
     return sizeBytes >= limits.maxSizeBytes() || commitCount == MAX_COMMIT_COUNT;
   }
 
-  /** Returns the oldest large commit that could be published next. */
-  @Nullable PendingCommit getNextLargeCommit() {
-    return nextLargeCommit;
+  /** Returns the large commits that could be published next, oldest first. */
+  List<PendingCommit> getLargeCommits() {
+    return largeCommits;
   }
 
   /** Returns the altered definition, if the only commit is an alteration. */
@@ -428,8 +428,8 @@ final class CommitGroup {
     if (commit.getDescriptor().sizeBytes() >= limits.largeCommitBytes()) {
       if (lastCommitByWriter.containsKey(commit.getDescriptor().writerId())) {
         hasBacklog = true;
-      } else if (nextLargeCommit == null) {
-        nextLargeCommit = commit;
+      } else {
+        largeCommits.add(commit);
       }
       return false;
     }

@@ -338,11 +338,11 @@ final class CommitSequencer {
   }
 
   /** Applies the backpressure timeout to all commits except {@code exemptCommit}. */
-  void delayCommits(@Nullable PendingCommit exemptCommit, String reason) {
+  void delayCommits(List<PendingCommit> exemptCommits, String reason) {
     long nowNanos = scheduler.getNanoTime();
     pendingCommits.addAll(queue.takeArrivals(nowNanos));
     pendingCommits.stream()
-        .filter(commit -> !commit.equals(exemptCommit))
+        .filter(commit -> !exemptCommits.contains(commit))
         .forEach(commit -> commit.recordDelay(term.getTableName(), nowNanos, reason));
     pendingCommits.removeIf(PendingCommit::isResolved);
   }

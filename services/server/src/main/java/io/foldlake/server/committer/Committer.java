@@ -208,7 +208,7 @@ final class Committer {
       term.requestStop();
       timestamps.endPublication(false);
       maintenance.close();
-      pipeline.endLargeCommit();
+      pipeline.getLargeCommits().endPreparations();
       sequencer.closeSequencer();
       sessions.closeSessions();
     } finally {
@@ -248,9 +248,8 @@ final class Committer {
       if (!isWaitingForMemory) {
         return;
       }
-      LargeCommit largeCommit = pipeline.getLargeCommit();
       sequencer.delayCommits(
-          largeCommit == null ? null : largeCommit.getCommit(),
+          pipeline.getLargeCommits().getCommits(),
           "the rounds of other tables use all of metadata_capacity_bytes");
     }
     sessions.answerPolls();
@@ -304,8 +303,10 @@ final class Committer {
 
   /** Runs rounds until none is in flight. */
   private void runRounds(Snapshot firstHead) {
-    if (runLargeAttempt(firstHead)) {
-      return;
+    for (LargeCommit largeCommit : pipeline.getLargeCommits().findReadyPreparations()) {
+      if (runLargeAttempt(firstHead, largeCommit)) {
+        return;
+      }
     }
     startRound(firstHead);
     Snapshot head = firstHead;
@@ -354,12 +355,8 @@ final class Committer {
         * assignment.getBucketsByOwner().size();
   }
 
-  /** Tries to publish the large commit if it is ready, and returns whether it did try. */
-  private boolean runLargeAttempt(Snapshot head) {
-    LargeCommit largeCommit = pipeline.getLargeCommit();
-    if (largeCommit == null || !largeCommit.isReady()) {
-      return false;
-    }
+  /** Tries to publish a large commit that is ready, and returns whether it did try. */
+  private boolean runLargeAttempt(Snapshot head, LargeCommit largeCommit) {
     CommitGroup group = sequencer.closeLargeGroup(head, largeCommit.getCommit());
     if (group == null) {
       return false;
@@ -368,7 +365,7 @@ final class Committer {
     counters.addCount("large_commit_attempts", 1);
     counters.addCount(
         "large_commit_attempt_us", (scheduler.getNanoTime() - group.getCloseNanos()) / 1000);
-    pipeline.endLargeCommit();
+    pipeline.getLargeCommits().endPreparation(largeCommit);
     return true;
   }
 
@@ -379,9 +376,9 @@ final class Committer {
     if (group == null) {
       return;
     }
-    pipeline.startLargeCommit(head, group.getNextLargeCommit(), this::loadHead);
+    pipeline.startLargeCommits(head, group.getLargeCommits(), this::loadHead);
     if (group.getCommits().isEmpty()
-        && pipeline.getLargeCommit() == null
+        && pipeline.getLargeCommits().getCommits().isEmpty()
         && sequencer.hasPendingCommits()) {
       counters.addCount("delayed_groups", 1);
     }
@@ -444,7 +441,7 @@ final class Committer {
     RoundTimer timer = new RoundTimer(scheduler, group.getCloseNanos());
     timer.finishPrepare(prepared);
     if (group.getNewDefinition() != null) {
-      pipeline.restartLargeCommit();
+      pipeline.getLargeCommits().restartPreparations();
     }
     var delta =
         new SnapshotDelta(

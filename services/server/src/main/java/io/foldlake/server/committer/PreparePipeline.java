@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,7 @@ final class PreparePipeline {
   /** While it is set, {@link #rounds} is empty. */
   private volatile @Nullable GroupVote vote;
 
-  private volatile @Nullable LargeCommit largeCommit;
+  private final LargeCommits largeCommits = new LargeCommits();
 
   private record GroupVote(CommitGroup group, VoteRound round, long earliestBaseSnapshotId) {}
 
@@ -142,7 +141,7 @@ final class PreparePipeline {
 
   /** Returns the least epoch of unfinished work, above which the orphan floor would waste it. */
   long getMinimumEpoch() {
-    return Math.min(compactions.getMinimumEpoch(), getLargeCommitValue(LargeCommit::getEpoch));
+    return Math.min(compactions.getMinimumEpoch(), largeCommits.findMinimum(LargeCommit::getEpoch));
   }
 
   /** Returns the earliest snapshot that an owner still reads, or {@code Long.MAX_VALUE}. */
@@ -150,51 +149,24 @@ final class PreparePipeline {
     GroupVote current = vote;
     return Math.min(
         current == null ? Long.MAX_VALUE : current.earliestBaseSnapshotId(),
-        getLargeCommitValue(LargeCommit::getBaseSnapshotId));
+        largeCommits.findMinimum(LargeCommit::getBaseSnapshotId));
   }
 
-  private long getLargeCommitValue(ToLongFunction<LargeCommit> getter) {
-    LargeCommit current = largeCommit;
-    return current == null ? Long.MAX_VALUE : getter.applyAsLong(current);
+  LargeCommits getLargeCommits() {
+    return largeCommits;
   }
 
-  @Nullable LargeCommit getLargeCommit() {
-    return largeCommit;
-  }
-
-  /** Starts to prepare {@code commit}, unless another large commit still lacks its outcome. */
-  void startLargeCommit(
-      Snapshot head, @Nullable PendingCommit commit, Supplier<Snapshot> headLoader) {
-    LargeCommit current = largeCommit;
-    if (current != null && current.getCommit().isResolved()) {
-      endLargeCommit();
-    }
-    if (commit != null && largeCommit == null) {
-      largeCommit =
-          new LargeCommit(
-              context,
-              commit,
-              assignment.copyForCommit(head, commit.getDescriptor().sizeBytes()),
-              term.getLatestState(),
-              headLoader);
-    }
-  }
-
-  /** Discards the early chunks, which have the columns from before an alteration. */
-  void restartLargeCommit() {
-    LargeCommit current = largeCommit;
-    if (current != null) {
-      current.getCommit().recordRestart();
-      endLargeCommit();
-    }
-  }
-
-  void endLargeCommit() {
-    LargeCommit current = largeCommit;
-    if (current != null) {
-      current.cancelPreparation();
-      largeCommit = null;
-    }
+  void startLargeCommits(
+      Snapshot head, List<PendingCommit> candidates, Supplier<Snapshot> headLoader) {
+    largeCommits.startPreparations(
+        candidates,
+        commit ->
+            new LargeCommit(
+                context,
+                commit,
+                assignment.copyForCommit(head, commit.getDescriptor().sizeBytes()),
+                term.getLatestState(),
+                headLoader));
   }
 
   /**
@@ -202,14 +174,13 @@ final class PreparePipeline {
    * would only wait in their queues, and is better left to grow.
    */
   boolean canOverlap() {
-    LargeCommit current = largeCommit;
     return vote == null
         && rounds.size() < MAX_ROUND_COUNT
         && rounds.getLast().missingAnswerCount().get() <= 0
         && !hasRepeatedCalls
         // A round without commits need not get a snapshot id.
         && !rounds.getLast().group().getCommits().isEmpty()
-        && (current == null || !current.isReady())
+        && largeCommits.findReadyPreparations().isEmpty()
         && firstOwners.equals(assignment.getBucketOwners());
   }
 

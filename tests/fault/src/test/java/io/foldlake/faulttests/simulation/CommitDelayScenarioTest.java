@@ -130,6 +130,34 @@ class CommitDelayScenarioTest {
   }
 
   @Test
+  void publishesALargeCommitWhileOneOfFourTimesItsSizeIsPrepared() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String largerValue = "a".repeat(10_000);
+          String smallerValue = "b".repeat(10_000);
+          Scenario.HeldCall write = holdNextDataWrite(scenario);
+          var larger =
+              scenario.cluster.startTask(() -> scenario.commitRows(putRange(0, 170, largerValue)));
+          write.arrival().join();
+          var smaller =
+              scenario.cluster.startTask(
+                  () -> scenario.commitRows(putRange(150, 190, smallerValue)));
+          scenario.sleepSeconds(2);
+
+          assertThat(smaller).isCompleted();
+          assertThat(larger).isNotDone();
+          write.release().complete(null);
+          larger.join();
+          assertThat(scenario.cluster.sumCounter("large_commit_attempts")).isEqualTo(2);
+          assertThat(scenario.scanRows(null))
+              .hasSize(190)
+              .containsEntry(169L, largerValue)
+              .containsEntry(170L, smallerValue);
+        });
+  }
+
+  @Test
   void publishesASmallCommitBesideALargeOneUnderAMergeRule() {
     List<Boolean> outcomes = new ArrayList<>();
     runScenario(
