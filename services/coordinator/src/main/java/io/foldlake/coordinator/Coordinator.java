@@ -116,6 +116,12 @@ public interface Coordinator {
    */
   TableState getTable(String tableId);
 
+  /**
+   * Reads only the table's head, linearizably. {@code whileWaiting} runs on the calling thread once
+   * the request is sent, and must not block.
+   */
+  TableState.TableHead getHead(String tableId, Runnable whileWaiting);
+
   TableState getTableByName(String tableName);
 
   /**

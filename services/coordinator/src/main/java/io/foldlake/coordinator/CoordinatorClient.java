@@ -252,6 +252,20 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public TableState.TableHead getHead(String tableId, Runnable whileWaiting) {
+    TableState.TableHead head =
+        connection.callLeader(
+            CoordinatorProtocol.GET_HEAD,
+            leader ->
+                new ReadRequest(
+                    leader.term(), tableId, ViewDelta.NO_VERSION, findLocalTermReport(leader)),
+            READ_ATTEMPT_TIMEOUT,
+            whileWaiting);
+    // getTable refuses an unconfirmed head.
+    return head.unconfirmedReason() == null ? head : getTable(tableId).getHead();
+  }
+
+  @Override
   public TableState getTableByName(String tableName) {
     return getTableReader(new TableKey(tableName, true)).getValue().requireConfirmed();
   }

@@ -38,6 +38,12 @@ final class CoordinatorProtocol {
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE =
       new RpcMethod<>(
           "coordinator.getTable", ReadRequest.class, TableResponse.class, WorkClass.INTERACTIVE);
+  static final RpcMethod<ReadRequest, TableState.TableHead> GET_HEAD =
+      new RpcMethod<>(
+          "coordinator.getHead",
+          ReadRequest.class,
+          TableState.TableHead.class,
+          WorkClass.INTERACTIVE);
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE_BY_NAME =
       createReadMethod("getTableByName", TableResponse.class);
   static final RpcMethod<ReadRequest, TableList> LIST_TABLES =

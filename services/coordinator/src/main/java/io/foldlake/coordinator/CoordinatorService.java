@@ -122,6 +122,9 @@ public final class CoordinatorService implements AutoCloseable {
     registerCatalogRead(
         CoordinatorProtocol.GET_TABLE, (request, current) -> readTable(request, current, false));
     registerCatalogRead(
+        CoordinatorProtocol.GET_HEAD,
+        (request, current) -> requireNonNull(readTable(request, current, false).table()).getHead());
+    registerCatalogRead(
         CoordinatorProtocol.GET_TABLE_BY_NAME,
         (request, current) -> readTable(request, current, true));
     registerCatalogRead(

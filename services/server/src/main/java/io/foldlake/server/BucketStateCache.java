@@ -120,6 +120,11 @@ public final class BucketStateCache {
     return buckets;
   }
 
+  public @Nullable BucketState findState(int bucket, long version) {
+    RecentBucketStates recent = slot.findValue();
+    return recent == null ? null : recent.findState(bucket, version);
+  }
+
   public @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
     RecentBucketStates recent = slot.findValue();
     return recent == null ? null : recent.findOwnedBuckets(snapshotId);

@@ -293,7 +293,8 @@ final class CommitterChannel {
             current.outcomeCount,
             head.getSnapshotId(),
             current.assignmentVersion,
-            head.getReaderCount());
+            head.getReaderCount(),
+            head.requestVersions());
     CompletableFuture<CommitterProtocol.PollResponse> poll =
         context
             .callNode(
@@ -331,6 +332,9 @@ final class CommitterChannel {
     }
     for (ByteBuffer changes : response.changes()) {
       head.addChanges(RecordCodec.decodeRecord(changes, CommitterProtocol.PublishedChanges.class));
+    }
+    if (response.versions() != null) {
+      head.setVersions(response.versions());
     }
     head.observeHead(response.snapshotId(), response.manifestName());
     response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));

@@ -3,8 +3,10 @@ package io.foldlake.server.access;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.SnapshotVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,13 @@ final class HeadTracker {
   private @Nullable String manifestName;
   private long changelogFloor;
   private int readerCount;
+  private @Nullable SnapshotVersions versions;
+
+  /** The committer pushes the bucket versions until the head reaches this snapshot. */
+  private long versionsEndSnapshotId;
+
+  /** Completes when the next versions arrive; null unless the current poll asks for them. */
+  private @Nullable CompletableFuture<Void> versionsSignal;
 
   private record Waiter(long afterSnapshotId, CompletableFuture<Long> future) {}
 
@@ -59,6 +68,55 @@ final class HeadTracker {
 
   synchronized void clearChanges() {
     changesBySnapshotId.clear();
+    versions = null;
+  }
+
+  /**
+   * Returns the pushed versions if they are those of that manifest, and asks for further pushes.
+   */
+  synchronized @Nullable SnapshotVersions findVersions(@Nullable String headManifest) {
+    versionsEndSnapshotId = snapshotId + PUSHED_SNAPSHOT_COUNT;
+    return versions != null && versions.hasManifest(headManifest) ? versions : null;
+  }
+
+  /** Returns, for the next poll, the snapshot after which this gateway needs bucket versions. */
+  synchronized long requestVersions() {
+    if (snapshotId >= versionsEndSnapshotId) {
+      versionsSignal = null;
+      return Long.MAX_VALUE;
+    }
+    versionsSignal = Objects.requireNonNullElseGet(versionsSignal, CompletableFuture::new);
+    return getVersionsSnapshotId();
+  }
+
+  private synchronized long getVersionsSnapshotId() {
+    return versions == null ? -1 : versions.snapshotId();
+  }
+
+  /** Completes with the next push, or at once if no push of {@code headSnapshotId} is due. */
+  synchronized CompletableFuture<Void> awaitVersions(long headSnapshotId) {
+    return versionsSignal == null || getVersionsSnapshotId() >= headSnapshotId
+        ? CompletableFuture.completedFuture(null)
+        : versionsSignal;
+  }
+
+  void setVersions(SnapshotVersions pushed) {
+    CompletableFuture<Void> signal;
+    synchronized (this) {
+      versions = pushed;
+      signal = versionsSignal;
+      versionsSignal = new CompletableFuture<>();
+    }
+    if (signal != null) {
+      signal.complete(null);
+    }
+  }
+
+  /** A published snapshot. */
+  record KnownHead(long snapshotId, @Nullable String manifestName) {}
+
+  synchronized KnownHead getHead() {
+    return new KnownHead(snapshotId, manifestName);
   }
 
   /** Returns null if the committer has not pushed that snapshot to this gateway recently. */

@@ -167,7 +167,7 @@ final class LateLookups {
           .complete(
               new TableHandle.LookupResponse(
                   replies.found.snapshot().getSnapshotId(),
-                  replies.found.snapshot().getDefinition().schema(),
+                  replies.found.snapshot().definition().schema(),
                   replies.found.selectKeys(member.fromKey, member.toKey - member.fromKey)));
     }
   }

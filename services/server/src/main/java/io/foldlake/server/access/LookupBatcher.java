@@ -6,13 +6,13 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch costs several thread switches on every owner, far more than its keys. So while small
  * requests keep arriving, one task pauses between batches to collect them. The pause grows while
  * requests still arrive late in it, and otherwise shrinks to nothing, so that callers that wait for
- * their replies are not delayed. See journal/lookup-path.md.
+ * their replies are not delayed. After a batch that called no other owner, it pauses only to bound
+ * the coordinator's load. See journal/lookup-path.md.
  */
 final class LookupBatcher {
   private static final int MAX_BATCH_KEY_COUNT = 16_384;
@@ -51,6 +52,7 @@ final class LookupBatcher {
 
   private final Scheduler scheduler;
   private final SnapshotResolver resolver;
+  private final LookupSnapshots snapshots;
   private final LookupRouter router;
   private final LateLookups lateLookups;
   private final boolean readsHead;
@@ -81,7 +83,12 @@ final class LookupBatcher {
    * Without {@code readsHead}, the latest snapshot is the last one that the gateway has heard of.
    */
   LookupBatcher(
-      Scheduler scheduler, SnapshotResolver resolver, LookupRouter router, boolean readsHead) {
+      Scheduler scheduler,
+      SnapshotResolver resolver,
+      LookupSnapshots snapshots,
+      LookupRouter router,
+      boolean readsHead) {
+    this.snapshots = snapshots;
     this.readsHead = readsHead;
     this.scheduler = scheduler;
     this.resolver = resolver;
@@ -174,14 +181,18 @@ final class LookupBatcher {
       if (pauseNanos == 0 || pauseSignal != null || hasSufficientRequests()) {
         return;
       }
-      pauseSignal = signal;
       // Clients send single keys to all owners, whose batches each cost the coordinator a read.
-      durationNanos =
-          Math.max(
-              pauseNanos,
-              lastBatchNanos
+      long headReadDelayNanos =
+          readsHead
+              ? lastBatchNanos
                   + HEAD_READ_NANOS_PER_OWNER * router.getOwnerCount()
-                  - scheduler.getNanoTime());
+                  - scheduler.getNanoTime()
+              : 0;
+      durationNanos = Math.max(calledOwnerCount == 0 ? 0 : pauseNanos, headReadDelayNanos);
+      if (durationNanos < MIN_PAUSE_NANOS) {
+        return;
+      }
+      pauseSignal = signal;
     }
     long startNanos = scheduler.getNanoTime();
     try {
@@ -242,7 +253,7 @@ final class LookupBatcher {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
 
-    calledOwnerCount = replies.lookup().calls().size();
+    calledOwnerCount = router.countRemoteCalls(replies.lookup());
     lateLookups.sendReplies(replies);
 
     return keyRows.rowCount();
@@ -267,31 +278,32 @@ final class LookupBatcher {
   }
 
   /**
-   * For a small batch, the owners are asked about the last loaded head while the linearizable read
-   * of the head is under way. Their answers count only if that read returns the same snapshot.
+   * For a small batch, the keys are looked up in the last known head while the linearizable read of
+   * the head is under way. The answers count only if that read returns the same snapshot.
    */
   private LateLookups.Replies findRows(
       @Nullable Long snapshotId, RowBatch keyRows, List<Request> batch) {
-    Snapshot guess =
-        readsHead && snapshotId == null && keyRows.rowCount() < SMALL_BATCH_KEY_COUNT
-            ? resolver.findLoadedHead()
-            : null;
-    LookupRouter.StartedLookup speculative =
-        guess == null || router.needsReservation(guess, keyRows.rowCount())
-            ? null
-            : router.startLookup(guess, guess, keyRows);
-    TableHandle.TableHead head = readsHead ? resolver.readHead() : null;
-    Snapshot snapshot =
-        head == null
-            ? resolver.readThroughHead(known -> known)
-            : resolver.resolveSnapshot(head, snapshotId);
+    AtomicReference<LookupRouter.@Nullable StartedLookup> guess = new AtomicReference<>();
+    LookupSnapshot snapshot;
+    if (snapshotId != null) {
+      snapshot = snapshots.readSnapshot(snapshotId);
+    } else if (readsHead) {
+      snapshot = snapshots.readHead(() -> guess.set(startSpeculativeLookup(keyRows)));
+    } else {
+      snapshot = snapshots.resolveKnownHead();
+    }
+    LookupRouter.StartedLookup speculative = guess.get();
     Runnable release = router.reserveRows(snapshot, keyRows.rowCount());
     LateLookups.Replies replies;
     try {
       LookupRouter.StartedLookup lookup =
-          speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
+          speculative != null
+                  && speculative
+                      .snapshot()
+                      .versions()
+                      .hasManifest(snapshot.versions().manifestName())
               ? speculative
-              : router.startLookup(head == null ? snapshot : head.snapshot(), snapshot, keyRows);
+              : router.startLookup(snapshot, keyRows);
       replies =
           lateLookups.collectReplies(
               lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
@@ -305,5 +317,13 @@ final class LookupBatcher {
                 batch.stream().map(Request::response).toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> release.run());
     return replies;
+  }
+
+  private LookupRouter.@Nullable StartedLookup startSpeculativeLookup(RowBatch keyRows) {
+    LookupSnapshot known =
+        keyRows.rowCount() < SMALL_BATCH_KEY_COUNT ? snapshots.findKnownHead() : null;
+    return known == null || router.needsReservation(known, keyRows.rowCount())
+        ? null
+        : router.startLookup(known, keyRows);
   }
 }

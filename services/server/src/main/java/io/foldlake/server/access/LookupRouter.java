@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
@@ -10,25 +12,24 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
-import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,23 +54,16 @@ final class LookupRouter {
   private static final String NO_OWNER = "";
   private static final int MAX_DIRECT_OWNER_COUNT = 64;
 
-  /** Keys are hashed, so buckets with this many rows show the mean row size of their table. */
-  private static final int SAMPLED_ROW_COUNT = 100_000;
-
   /** Reads of large buckets without an owner would otherwise starve the node's other roles. */
   private final Semaphore coldReadPermits = new Semaphore(2, true);
 
   private final ServerContext context;
   private final LocalTable table;
   private final CommitterChannel channel;
-  private volatile RowSize lastRowSize = new RowSize(-1, 0);
-
-  /** The mean size of the stored rows of a snapshot. */
-  private record RowSize(long snapshotId, long meanBytes) {}
 
   /** For each key, the index of its source batch, or -1 if it has no row, and its row there. */
   record FoundRows(
-      Snapshot snapshot, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
+      LookupSnapshot snapshot, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
     TableEngine.LookupResult selectKeys(int firstKey, int keyCount) {
       int[] keys = new int[keyCount];
       int foundCount = 0;
@@ -98,7 +92,7 @@ final class LookupRouter {
     final IntStream.Builder keyIndexes = IntStream.builder();
   }
 
-  /** The keys for one node; {@code response} is null for those that the gateway looks up itself. */
+  /** The keys for one node; {@code response} is null if the gateway has yet to look them up. */
   record Call(
       String nodeId,
       int[] keyIndexes,
@@ -110,8 +104,7 @@ final class LookupRouter {
   }
 
   /** A lookup whose calls to other nodes are sent. It can be abandoned. */
-  record StartedLookup(
-      Snapshot head, Snapshot snapshot, long startNanos, int keyCount, List<Call> calls) {
+  record StartedLookup(LookupSnapshot snapshot, long startNanos, int keyCount, List<Call> calls) {
     /** Returns the keys whose owner has not answered yet. */
     BitSet findPendingKeys() {
       BitSet keys = new BitSet();
@@ -124,7 +117,6 @@ final class LookupRouter {
     /** Returns the part of this lookup that answers {@code keys}. */
     StartedLookup selectCalls(BitSet keys) {
       return new StartedLookup(
-          head,
           snapshot,
           startNanos,
           keyCount,
@@ -153,51 +145,31 @@ final class LookupRouter {
   }
 
   /** Returns whether the rows of {@code keyCount} keys need {@link #reserveRows}. */
-  boolean needsReservation(Snapshot snapshot, int keyCount) {
-    return !ByteSemaphore.isFree(estimateRowBytes(snapshot) * keyCount);
+  boolean needsReservation(LookupSnapshot snapshot, int keyCount) {
+    return !ByteSemaphore.isFree(snapshot.versions().meanRowBytes() * keyCount);
   }
 
   /** Waits for memory for the owners' answers, and returns the action that releases it. */
-  Runnable reserveRows(Snapshot snapshot, int keyCount) {
-    return table.engine().getLookupBudget().acquireBytes(estimateRowBytes(snapshot) * keyCount);
-  }
-
-  private long estimateRowBytes(Snapshot snapshot) {
-    RowSize size = lastRowSize;
-    if (size.snapshotId() != snapshot.getSnapshotId()) {
-      long sizeBytes = 0;
-      long rowCount = 0;
-      for (BucketState bucket : snapshot.getBuckets()) {
-        for (SortedRun run : bucket.runs()) {
-          for (Slice slice : run.slices()) {
-            sizeBytes += slice.decodedBytes();
-            rowCount += slice.rowCount();
-          }
-        }
-        if (rowCount >= SAMPLED_ROW_COUNT) {
-          break;
-        }
-      }
-      size = new RowSize(snapshot.getSnapshotId(), sizeBytes / Math.max(1, rowCount));
-      lastRowSize = size;
-    }
-    return size.meanBytes();
+  Runnable reserveRows(LookupSnapshot snapshot, int keyCount) {
+    return table
+        .engine()
+        .getLookupBudget()
+        .acquireBytes(snapshot.versions().meanRowBytes() * keyCount);
   }
 
   /** Does not block. */
-  StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
-    return startLookup(head, snapshot, context.scheduler().getNanoTime(), keyRows);
+  StartedLookup startLookup(LookupSnapshot snapshot, RowBatch keyRows) {
+    return startLookup(snapshot, context.scheduler().getNanoTime(), keyRows);
   }
 
-  private static boolean hasLargeBuckets(Snapshot snapshot) {
-    return snapshot.getBuckets().getFirst().liveRowCount() >= LARGE_BUCKET_ROW_COUNT;
+  private static boolean hasLargeBuckets(LookupSnapshot snapshot) {
+    return snapshot.versions().firstBucketRowCount() >= LARGE_BUCKET_ROW_COUNT;
   }
 
-  private StartedLookup startLookup(
-      Snapshot head, Snapshot snapshot, long startNanos, RowBatch keyRows) {
+  private StartedLookup startLookup(LookupSnapshot snapshot, long startNanos, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
     Duration timeout = hasLargeBuckets(snapshot) ? LARGE_BUCKET_OWNER_TIMEOUT : OWNER_TIMEOUT;
-    partitionKeys(snapshot.getDefinition(), keyRows)
+    partitionKeys(snapshot.definition(), keyRows)
         .forEach((nodeId, part) -> {
           int[] keyIndexes = part.keyIndexes.build().toArray();
           RowBatch partKeys = keyRows.selectRows(keyIndexes, 0, keyIndexes.length);
@@ -210,7 +182,7 @@ final class LookupRouter {
             OwnerProtocol.LookupRequest request =
                 new OwnerProtocol.LookupRequest(
                     table.tableId(),
-                    BucketVersions.describeBuckets(head, snapshot, part.buckets),
+                    snapshot.versions().selectBuckets(snapshot.headManifest(), part.buckets),
                     partKeys);
             calls.addLast(
                 new Call(
@@ -231,7 +203,19 @@ final class LookupRouter {
                                 : delayFailure(snapshot, startNanos))));
           }
         });
-    return new StartedLookup(head, snapshot, startNanos, keyRows.rowCount(), calls);
+    // The local search follows the calls, so that it delays none of them.
+    calls.replaceAll(call -> {
+      TableEngine.LookupResult cached =
+          call.response() == null ? findCachedRows(snapshot, call.keyRows()) : null;
+      return cached == null
+          ? call
+          : new Call(
+              call.nodeId(),
+              call.keyIndexes(),
+              call.keyRows(),
+              CompletableFuture.completedFuture(cached));
+    });
+    return new StartedLookup(snapshot, startNanos, keyRows.rowCount(), calls);
   }
 
   /** An owner that answers with an error is alive, and would give that error again. */
@@ -239,14 +223,14 @@ final class LookupRouter {
     return Futures.unwrapFailure(failure) instanceof FoldlakeException;
   }
 
-  private boolean shouldAwaitOwner(Snapshot snapshot, long startNanos) {
+  private boolean shouldAwaitOwner(LookupSnapshot snapshot, long startNanos) {
     return hasLargeBuckets(snapshot)
         && context.scheduler().getNanoTime() - startNanos < REROUTE_TIMEOUT.toNanos();
   }
 
   /** Fails at once, or where a lookup waits for an owner, when it is time to look for one again. */
   private CompletableFuture<TableEngine.LookupResult> delayFailure(
-      Snapshot snapshot, long startNanos) {
+      LookupSnapshot snapshot, long startNanos) {
     CompletableFuture<TableEngine.LookupResult> failure = new CompletableFuture<>();
     if (shouldAwaitOwner(snapshot, startNanos)) {
       context.scheduler().schedule(REROUTE_INTERVAL, () -> failure.cancel(false));
@@ -274,7 +258,7 @@ final class LookupRouter {
     }
     if ((response.isCancelled() || !isRefusal(response.exceptionNow()))
         && shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
-      return awaitRows(startLookup(lookup.head(), lookup.snapshot(), lookup.startNanos(), keyRows))
+      return awaitRows(startLookup(lookup.snapshot(), lookup.startNanos(), keyRows))
           .selectKeys(0, keyRows.rowCount());
     }
     if (!hasLargeBuckets(lookup.snapshot())) {
@@ -323,18 +307,53 @@ final class LookupRouter {
     }
   }
 
-  private TableEngine.LookupResult lookUpLocally(Snapshot snapshot, RowBatch keyRows) {
-    Supplier<TableEngine.LookupResult> lookup =
-        () ->
-            table
-                .engine()
-                .lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, keyRows);
-    // A lookup that cannot block starts no timer for parallel reads.
-    TableEngine.LookupResult cached =
-        keyRows.rowCount() <= OwnerProtocol.MAX_INLINE_KEY_COUNT
-            ? NonBlocking.tryRun(lookup)
-            : null;
-    return cached != null ? cached : lookup.get();
+  /** Returns the number of other nodes that {@code lookup} calls. */
+  int countRemoteCalls(StartedLookup lookup) {
+    int callCount = 0;
+    for (Call call : lookup.calls()) {
+      callCount += call.nodeId().equals(context.getLocalNodeId()) ? 0 : 1;
+    }
+    return callCount;
+  }
+
+  /** Looks up a few keys in this node's caches. Returns null if that would block or fail. */
+  TableEngine.@Nullable LookupResult findCachedRows(LookupSnapshot snapshot, RowBatch keyRows) {
+    try {
+      return keyRows.rowCount() <= OwnerProtocol.MAX_INLINE_KEY_COUNT
+          ? NonBlocking.tryRun(() -> lookUpLocally(snapshot, keyRows))
+          : null;
+    } catch (FoldlakeException e) {
+      // The snapshot can be a guess. The repetition reports an error that also the right one has.
+      return null;
+    }
+  }
+
+  private TableEngine.LookupResult lookUpLocally(LookupSnapshot snapshot, RowBatch keyRows) {
+    Map<Integer, BucketState> states = new HashMap<>();
+    Snapshot loaded = null;
+    for (int bucket : computeBuckets(snapshot.definition(), keyRows)) {
+      if (!states.containsKey(bucket)) {
+        // The cache also has states of unpublished rounds, so only the exact version will do.
+        BucketState state =
+            table.bucketStates().findState(bucket, snapshot.versions().versions()[bucket]);
+        if (state == null) {
+          NonBlocking.checkBlockingAllowed();
+          loaded = Objects.requireNonNullElseGet(loaded, snapshot.loader());
+          state = loaded.getBuckets().get(bucket);
+        }
+        states.put(bucket, state);
+      }
+    }
+    return table
+        .engine()
+        .lookUpRows(snapshot.definition(), bucket -> requireNonNull(states.get(bucket)), keyRows);
+  }
+
+  private static int[] computeBuckets(TableDefinition definition, RowBatch keyRows) {
+    long[] hashes = KeyColumn.encodeKeys(definition.schema(), keyRows).computeHashes();
+    int[] buckets = new int[keyRows.rowCount()];
+    Arrays.setAll(buckets, key -> KeyHash.getBucket(hashes[key], definition.bucketCount()));
+    return buckets;
   }
 
   private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
@@ -345,9 +364,9 @@ final class LookupRouter {
       parts.put(context.getLocalNodeId(), new Part());
     }
     @Nullable Part[] partsByBucket = new Part[definition.bucketCount()];
-    long[] hashes = KeyColumn.encodeKeys(definition.schema(), keyRows).computeHashes();
-    for (int key = 0; key < keyRows.rowCount(); key++) {
-      int bucket = KeyHash.getBucket(hashes[key], definition.bucketCount());
+    int[] buckets = computeBuckets(definition, keyRows);
+    for (int key = 0; key < buckets.length; key++) {
+      int bucket = buckets[key];
       Part part = partsByBucket[bucket];
       if (part == null) {
         part =

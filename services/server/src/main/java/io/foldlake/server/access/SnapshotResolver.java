@@ -10,10 +10,12 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the snapshots of one table, and tells an expired position from a missing file. */
@@ -45,9 +47,14 @@ final class SnapshotResolver {
   }
 
   TableHandle.TableHead readHead() {
-    return retryLatest(() -> {
-      TableState state = readState();
+    return loadHead(readState());
+  }
 
+  /** Loads the head of {@code firstState}, or a later head if that has expired meanwhile. */
+  TableHandle.TableHead loadHead(TableState firstState) {
+    Iterator<TableState> states = Stream.iterate(firstState, _ -> readState()).iterator();
+    return retryLatest(() -> {
+      TableState state = states.next();
       Snapshot head =
           readSnapshotFiles(
               state.headSnapshotId(), () -> table.snapshotLog().loadHead(state.headManifest()));
@@ -87,9 +94,11 @@ final class SnapshotResolver {
                     head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
   }
 
-  /** Returns a cached head, or null if there is none or a later one is known. */
-  @Nullable Snapshot findLoadedHead() {
-    return table.snapshotLog().findHead(headTracker.getSnapshotId());
+  /** Reads the head linearizably. {@code whileWaiting} runs meanwhile, and must not block. */
+  HeadTracker.KnownHead readHeadPosition(Runnable whileWaiting) {
+    TableState.TableHead head = coordinator.getHead(table.tableId(), whileWaiting);
+    headTracker.observeHead(head.snapshotId(), head.manifestName());
+    return new HeadTracker.KnownHead(head.snapshotId(), head.manifestName());
   }
 
   /**

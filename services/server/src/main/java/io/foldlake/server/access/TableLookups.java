@@ -6,6 +6,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.TableEngine;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ final class TableLookups {
   private final SnapshotResolver resolver;
   private final CommitterChannel channel;
   private final ServerCounters counters;
+  private final LookupSnapshots snapshots;
+  private final LookupRouter router;
   private final LookupBatcher strictLookups;
 
   /** Separate, so that its requests never wait behind a read of the head. */
@@ -33,9 +36,12 @@ final class TableLookups {
     this.resolver = resolver;
     this.channel = channel;
     this.counters = counters;
-    var router = new LookupRouter(context, table, channel);
-    strictLookups = new LookupBatcher(scheduler, resolver, router, /* readsHead= */ true);
-    recentLookups = new LookupBatcher(scheduler, resolver, router, /* readsHead= */ false);
+    snapshots = new LookupSnapshots(scheduler, table, headTracker, resolver);
+    router = new LookupRouter(context, table, channel);
+    strictLookups =
+        new LookupBatcher(scheduler, resolver, snapshots, router, /* readsHead= */ true);
+    recentLookups =
+        new LookupBatcher(scheduler, resolver, snapshots, router, /* readsHead= */ false);
   }
 
   /** See {@link TableHandle#lookUpRows}. */
@@ -49,7 +55,10 @@ final class TableLookups {
       long minSnapshotId, RowBatch keyRows) {
     // Without a committer, the known head can be that of a dropped or recovered table.
     if (headTracker.getSnapshotId() >= minSnapshotId && channel.isFollowingHead()) {
-      return startLookup(recentLookups, null, keyRows);
+      TableHandle.LookupResponse cached = keyRows.rowCount() == 1 ? findCachedRow(keyRows) : null;
+      return cached != null
+          ? CompletableFuture.completedFuture(cached)
+          : startLookup(recentLookups, null, keyRows);
     }
     CompletableFuture<TableHandle.LookupResponse> latest = lookUpRows(null, keyRows);
     CompletableFuture<TableHandle.LookupResponse> checked =
@@ -59,6 +68,22 @@ final class TableLookups {
         });
     var _ = checked.whenComplete((_, _) -> latest.cancel(false));
     return checked;
+  }
+
+  /** Answers from the known head without a thread switch, or returns null. */
+  private TableHandle.@Nullable LookupResponse findCachedRow(RowBatch keyRow) {
+    long startNanos = scheduler.getNanoTime();
+    LookupSnapshot head = snapshots.findKnownHead();
+    if (head == null || router.needsReservation(head, 1)) {
+      return null;
+    }
+    TableEngine.LookupResult result = router.findCachedRows(head, keyRow);
+    if (result == null) {
+      return null;
+    }
+    channel.markInUse();
+    counters.recordLookup(scheduler.getNanoTime() - startNanos);
+    return new TableHandle.LookupResponse(head.getSnapshotId(), head.definition().schema(), result);
   }
 
   private CompletableFuture<TableHandle.LookupResponse> startLookup(

@@ -135,6 +135,7 @@ final class GatewaySession {
           || (outcomes.isEmpty()
               && !isClosed
               && head.snapshotId() <= poll.request().snapshotId()
+              && head.snapshotId() <= poll.request().versionsSnapshotId()
               && head.assignmentVersion() == poll.request().assignmentVersion())) {
         return;
       }
@@ -152,6 +153,7 @@ final class GatewaySession {
         head.snapshotId(),
         head.manifestName(),
         sessions.listChangesAfter(request.snapshotId()),
+        head.snapshotId() > request.versionsSnapshotId() ? head.versions() : null,
         head.assignmentVersion(),
         head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
         head.assignmentVersion() == request.assignmentVersion() ? RoutingHints.NONE : head.hints(),

@@ -3,6 +3,7 @@ package io.foldlake.server.committer;
 import io.foldlake.runtime.RecordCodec;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.RoutingHints;
+import io.foldlake.server.protocol.SnapshotVersions;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
@@ -30,19 +31,22 @@ final class GatewaySessions {
       long snapshotId,
       @Nullable String manifestName,
       long heapBytes,
+      SnapshotVersions versions,
       long assignmentVersion,
       List<String> bucketOwners,
       RoutingHints hints) {}
 
   GatewaySessions(Snapshot snapshot, OwnerAssignment assignment) {
-    head = describeHead(snapshot, assignment);
+    head = describeHead(snapshot, SnapshotVersions.describeSnapshot(snapshot), assignment);
   }
 
-  private static PublishedHead describeHead(Snapshot snapshot, OwnerAssignment assignment) {
+  private static PublishedHead describeHead(
+      Snapshot snapshot, SnapshotVersions versions, OwnerAssignment assignment) {
     return new PublishedHead(
         snapshot.getSnapshotId(),
         snapshot.getManifestName(),
         SnapshotLog.estimateHeapBytes(snapshot),
+        versions,
         assignment.getVersion(),
         assignment.getBucketOwners(),
         assignment.getHints());
@@ -54,7 +58,11 @@ final class GatewaySessions {
 
   /** {@code snapshot} is published. Gateways learn of it with the next {@link #answerPolls}. */
   void setHead(Snapshot snapshot, OwnerAssignment assignment) {
-    head = describeHead(snapshot, assignment);
+    SnapshotVersions versions =
+        head.versions().hasManifest(snapshot.getManifestName())
+            ? head.versions()
+            : SnapshotVersions.describeSnapshot(snapshot);
+    head = describeHead(snapshot, versions, assignment);
   }
 
   /** As {@link #setHead}, for a new snapshot. Its changes are encoded once for all gateways. */

@@ -192,7 +192,8 @@ public final class CommitterProtocol {
       long outcomeCount,
       long snapshotId,
       long assignmentVersion,
-      int readerCount) {}
+      int readerCount,
+      long versionsSnapshotId) {}
 
   /** Either the result of a commit or its error. */
   public record CommitOutcome(
@@ -208,12 +209,14 @@ public final class CommitterProtocol {
    * @param bucketOwners node ids by bucket; empty if the gateway has {@code assignmentVersion}
    * @param hints sent with {@code bucketOwners}
    * @param isClosed whether the committer has stopped and no outcome follows
+   * @param versions of the head, if it is after the request's {@code versionsSnapshotId}
    */
   public record PollResponse(
       List<CommitOutcome> outcomes,
       long snapshotId,
       @Nullable String manifestName,
       List<ByteBuffer> changes,
+      @Nullable SnapshotVersions versions,
       long assignmentVersion,
       List<String> bucketOwners,
       RoutingHints hints,

@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.server.api.TableHandle;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which snapshot a lookup reads, with and without a read of the head. */
 class LookupScenarioTest {
-  private static final List<String> HEAD_READS = List.of("getTable");
+  private static final List<String> HEAD_READS = List.of("getTable", "getHead");
   private static final List<Long> KEYS = List.of(1L);
 
   /** An open handle, whose calls need no read of the table's name. */
@@ -67,6 +71,98 @@ class LookupScenarioTest {
           assertFailure(ErrorCode.TEMPORARILY_REFUSED, handle::lookUpLatest);
           scenario.sleepSeconds(10);
           assertFailure(ErrorCode.TEMPORARILY_REFUSED, () -> handle.lookUpRecent(snapshotId));
+        });
+  }
+
+  /** Returns the calls to the object store that {@code node} makes from now on. */
+  private static List<String> recordStoreReads(Scenario scenario, SimulatedNode node) {
+    List<String> names = new ArrayList<>();
+    scenario.cluster.setInterceptor(call -> {
+      if (call.node.equals(node) && call.getMethodName().startsWith("read")) {
+        names.add(call.getMethodName() + " " + call.arguments[0]);
+      }
+      return call.invokeMethod();
+    });
+    return names;
+  }
+
+  /** Returns a handle on a node that owns no bucket, to which the committer pushes versions. */
+  private static Handle openFollowingHandle(Scenario scenario) {
+    Handle handle = Handle.openHandle(scenario, scenario.findOtherNode(scenario.findCommitter()));
+    for (String value : List.of("first", "old")) {
+      commitValue(scenario, value);
+      assertThat(handle.lookUpLatest()).isEqualTo(value);
+    }
+    scenario.sleepSeconds(1);
+    return handle;
+  }
+
+  @Test
+  void readsNoManifestOfAPushedSnapshot() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          Handle handle = openFollowingHandle(scenario);
+          SimulatedNode committer = scenario.findCommitter();
+          List<String> reads = recordStoreReads(scenario, handle.node);
+
+          var commits =
+              scenario.cluster.startTask(() -> {
+                for (int index = 0; index < 50; index++) {
+                  scenario.sendCommit(committer, null, 0, put(1, "v" + index));
+                }
+              });
+          while (!commits.isDone()) {
+            assertThat(handle.lookUpLatest()).isNotNull();
+          }
+
+          assertThat(handle.lookUpLatest()).isEqualTo("v49");
+          assertThat(reads).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsTheManifestAfterAMissedPush(boolean hasMinSnapshot) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          Handle handle = openFollowingHandle(scenario);
+          SimulatedNode committer = scenario.findCommitter();
+          // The first commit answers the held poll, and the next poll is lost.
+          scenario
+              .cluster
+              .getNetwork()
+              .blockDataLink(handle.node.getAddress(), committer.getAddress());
+          long knownId = scenario.sendCommit(committer, null, 0, put(1, "known")).snapshotId();
+          scenario.cluster.getClient().sleep(Duration.ofMillis(20));
+          scenario.cluster.getNetwork().healLinks();
+          long missedId = scenario.sendCommit(committer, null, 0, put(1, "missed")).snapshotId();
+          List<String> reads = recordStoreReads(scenario, handle.node);
+
+          assertThat(handle.lookUpRecent(knownId)).isEqualTo("known");
+          assertThat(reads).isEmpty();
+          assertThat(hasMinSnapshot ? handle.lookUpRecent(missedId) : handle.lookUpLatest())
+              .isEqualTo("missed");
+          assertThat(reads).isNotEmpty();
+        });
+  }
+
+  @Test
+  void refusesLatestLookupOnDeposedOwner() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          commitValue(scenario, "old");
+          Handle handle = Handle.openHandle(scenario, scenario.findCommitter());
+          assertThat(handle.lookUpLatest()).isEqualTo("old");
+
+          scenario.deposeCommitter(handle.node);
+          scenario.commitSequence(1, put(1, "new"));
+
+          assertFailure(ErrorCode.TEMPORARILY_REFUSED, handle::lookUpLatest);
+          scenario.cluster.getNetwork().healLinks();
+          assertThat(handle.lookUpLatest()).isEqualTo("new");
         });
   }
 

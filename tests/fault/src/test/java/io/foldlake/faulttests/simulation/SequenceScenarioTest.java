@@ -98,7 +98,8 @@ class SequenceScenarioTest {
                           .call(
                               deposed.getAddress(),
                               CommitterProtocol.POLL,
-                              new CommitterProtocol.PollRequest(sessionId, 0, 1, -1, 0),
+                              new CommitterProtocol.PollRequest(
+                                  sessionId, 0, 1, -1, 0, Long.MAX_VALUE),
                               timeout)
                           .join()
                           .outcomes()));
