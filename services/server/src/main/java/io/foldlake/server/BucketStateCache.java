@@ -120,11 +120,6 @@ public final class BucketStateCache {
     return buckets;
   }
 
-  public @Nullable BucketState findState(int bucket, long version) {
-    RecentBucketStates recent = slot.findValue();
-    return recent == null ? null : recent.findState(bucket, version);
-  }
-
   public @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
     RecentBucketStates recent = slot.findValue();
     return recent == null ? null : recent.findOwnedBuckets(snapshotId);

@@ -294,7 +294,8 @@ final class CommitterChannel {
             head.getSnapshotId(),
             current.assignmentVersion,
             head.getReaderCount(),
-            head.requestVersions());
+            // After a recovery, a pushed id can name another definition than the cached one.
+            isFollowingHead() ? head.requestVersions() : Long.MAX_VALUE);
     CompletableFuture<CommitterProtocol.PollResponse> poll =
         context
             .callNode(

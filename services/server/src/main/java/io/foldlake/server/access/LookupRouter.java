@@ -15,16 +15,13 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -181,9 +178,7 @@ final class LookupRouter {
           } else {
             OwnerProtocol.LookupRequest request =
                 new OwnerProtocol.LookupRequest(
-                    table.tableId(),
-                    snapshot.versions().selectBuckets(snapshot.headManifest(), part.buckets),
-                    partKeys);
+                    table.tableId(), snapshot.selectBuckets(part.buckets), partKeys);
             calls.addLast(
                 new Call(
                     nodeId,
@@ -329,21 +324,12 @@ final class LookupRouter {
   }
 
   private TableEngine.LookupResult lookUpLocally(LookupSnapshot snapshot, RowBatch keyRows) {
-    Map<Integer, BucketState> states = new HashMap<>();
-    Snapshot loaded = null;
+    BitSet buckets = new BitSet();
     for (int bucket : computeBuckets(snapshot.definition(), keyRows)) {
-      if (!states.containsKey(bucket)) {
-        // The cache also has states of unpublished rounds, so only the exact version will do.
-        BucketState state =
-            table.bucketStates().findState(bucket, snapshot.versions().versions()[bucket]);
-        if (state == null) {
-          NonBlocking.checkBlockingAllowed();
-          loaded = Objects.requireNonNullElseGet(loaded, snapshot.loader());
-          state = loaded.getBuckets().get(bucket);
-        }
-        states.put(bucket, state);
-      }
+      buckets.set(bucket);
     }
+    Map<Integer, BucketState> states =
+        table.bucketStates().resolveStates(snapshot.selectBuckets(buckets));
     return table
         .engine()
         .lookUpRows(snapshot.definition(), bucket -> requireNonNull(states.get(bucket)), keyRows);

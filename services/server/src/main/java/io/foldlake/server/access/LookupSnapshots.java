@@ -10,8 +10,6 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +63,7 @@ final class LookupSnapshots {
       versions = SnapshotVersions.describeSnapshot(snapshot);
       lastEarlierVersions = versions;
     }
-    return new LookupSnapshot(
-        versions, head.state().headManifest(), snapshot.getDefinition(), () -> snapshot);
+    return new LookupSnapshot(versions, head.state().headManifest(), snapshot.getDefinition());
   }
 
   private LookupSnapshot resolveHead(HeadTracker.KnownHead head) {
@@ -80,18 +77,19 @@ final class LookupSnapshots {
 
   private LookupSnapshot describeHead(HeadTracker.KnownHead head) {
     String manifestName = head.manifestName();
-    Supplier<Snapshot> loader = () -> table.snapshotLog().loadHead(manifestName);
     SnapshotVersions versions = headTracker.findVersions(manifestName);
     if (versions == null) {
       NonBlocking.checkBlockingAllowed();
       scheduler.await(headTracker.awaitVersions(head.snapshotId()), PUSH_TIMEOUT);
-      versions =
-          Objects.requireNonNullElseGet(
-              headTracker.findVersions(manifestName),
-              () -> SnapshotVersions.describeSnapshot(loader.get()));
+      versions = headTracker.findVersions(manifestName);
+    }
+    if (versions == null) {
+      Snapshot loaded = table.snapshotLog().loadHead(manifestName);
+      return new LookupSnapshot(
+          SnapshotVersions.describeSnapshot(loaded), manifestName, loaded.getDefinition());
     }
     TableDefinition definition =
         table.bucketStates().resolveDefinition(versions.selectBuckets(manifestName, new BitSet()));
-    return new LookupSnapshot(versions, manifestName, definition, loader);
+    return new LookupSnapshot(versions, manifestName, definition);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.server.protocol.OwnerProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,13 +21,7 @@ class LookupLimitScenarioTest {
           scenario.cluster.waitUntil(
               "the table has two owners",
               () -> Set.copyOf(scenario.queryTable(TableHandle::getBucketOwners)).size() == 2);
-          scenario.cluster.setInterceptor(call -> {
-            if (call.getMethodName().equals(OwnerProtocol.LOOK_UP.name())
-                || call.getMethodName().equals(OwnerProtocol.LOOK_UP_INLINE.name())) {
-              scenario.cluster.getClient().sleep(Duration.ofMillis(50));
-            }
-            return call.invokeMethod();
-          });
+          scenario.cluster.getNetwork().setAddedDelay(Duration.ofMillis(25));
           List<Integer> rowCounts =
               scenario.callTable(
                   scenario.findCommitter(),
