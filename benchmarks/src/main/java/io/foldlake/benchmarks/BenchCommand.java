@@ -10,9 +10,11 @@ import io.foldlake.benchmarks.driver.ReadBenchmark;
 import io.foldlake.benchmarks.driver.ReadPhase;
 import io.foldlake.benchmarks.driver.RunListener;
 import io.foldlake.benchmarks.driver.TableExchange;
+import io.foldlake.benchmarks.faults.Fault;
+import io.foldlake.benchmarks.faults.FaultSchedule;
+import io.foldlake.benchmarks.faults.NodeControl;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.Target;
-import io.foldlake.benchmarks.shapes.NodeControl;
 import io.foldlake.benchmarks.shapes.Shape;
 import io.foldlake.benchmarks.shapes.ShapeBenchmark;
 import io.foldlake.benchmarks.workload.Profile;
@@ -149,6 +151,15 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private @Nullable List<Shape> shapes;
 
   @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND_ROLE",
+      converter = Fault.Converter.class,
+      description =
+          "Faults of local nodes, in order: kill_, pause_ or slow_, and owner, committer, leader or gateway.")
+  private @Nullable List<Fault> faults;
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIRECTORY",
       description = "Where to write report.json, time-series.csv and the local nodes' logs.")
@@ -164,6 +175,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   public Integer call() throws IOException, InterruptedException {
     Workload workload = workloadOptions.createWorkload();
     checkOptions();
+    checkFaults(workload);
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
     }
@@ -191,6 +203,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     Profile profile = workloadOptions.getProfile();
     return workloadOptions.isStandardWorkload(workload)
         && pins.isEmpty()
+        && faults == null
         && (nodeCount == null || nodeCount == profile.getDefaultNodeCount())
         && (replicaCount == null || replicaCount == profile.getDefaultReplicaCount());
   }
@@ -244,6 +257,27 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     if (compare && workloadOptions.getProfile() != Profile.PEER) {
       throw FoldlakeException.invalidArgument(
           "--compare needs --profile=peer, not profile=%s", workloadOptions.getProfile());
+    }
+  }
+
+  private void checkFaults(Workload workload) {
+    if (faults == null) {
+      return;
+    }
+    Profile profile = workloadOptions.getProfile();
+    if (endpoints != null || compare || profile == Profile.READS || profile == Profile.SHAPES) {
+      throw FoldlakeException.invalidArgument(
+          "--faults needs a local cluster and --profile peer, host, rehearsal, dunmore or peak, without --compare");
+    }
+    int nodes = Objects.requireNonNullElse(nodeCount, profile.getDefaultNodeCount());
+    if (nodes < 3
+        || Objects.requireNonNullElse(replicaCount, profile.getDefaultReplicaCount()) < 3) {
+      throw FoldlakeException.invalidArgument("--faults needs --nodes and --replicas of 3 or more");
+    }
+    if (Set.copyOf(faults).size() < faults.size()
+        || FaultSchedule.computePeriodSeconds(workload.schedule(), faults.size()) == 0) {
+      throw FoldlakeException.invalidArgument(
+          "--faults needs distinct faults, and a --duration above %d s", faults.size());
     }
   }
 
@@ -303,7 +337,12 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       @Nullable Path runDirectory,
       @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
-    Driver.Options options = new Driver.Options(keepTable, preloadByBucket, runDirectory);
+    Driver.Options options =
+        new Driver.Options(
+            keepTable,
+            preloadByBucket,
+            runDirectory,
+            faults == null ? null : new FaultSchedule(faults, requireNonNull(nodeControl)));
     Map<Connections.Traffic, List<String>> pinnedEndpoints =
         new EnumMap<>(Connections.Traffic.class);
     pins.forEach((traffic, uris) -> pinnedEndpoints.put(traffic, List.of(uris.split(","))));

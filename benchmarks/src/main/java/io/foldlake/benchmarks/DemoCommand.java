@@ -74,7 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
           new Driver(
                   connections,
                   new LocalExchange(),
-                  new Driver.Options(true, false, null),
+                  new Driver.Options(true, false, null, null),
                   new Narrator(cluster))
               .runWorkload(workload)
               .fields();

@@ -2,17 +2,19 @@ package io.foldlake.benchmarks;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.management.OperatingSystemMXBean;
+import io.foldlake.benchmarks.faults.NodeControl;
 import io.foldlake.benchmarks.metrics.Json;
-import io.foldlake.benchmarks.shapes.NodeControl;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +34,7 @@ final class LocalCluster implements AutoCloseable, NodeControl {
   private static final int MAX_MEMORY_MEBIBYTES = 28 << 10;
 
   private static final int PORTS_PER_NODE = 10;
+  private static final long THROTTLED_SLICE_MILLIS = 5;
 
   /**
    * Below Linux's ephemeral range, so that no outgoing connection takes a port before its node
@@ -129,6 +132,29 @@ final class LocalCluster implements AutoCloseable, NodeControl {
     workspace.runCommand(
         new ProcessBuilder(
             "sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(readPid(nodeId))));
+  }
+
+  @Override
+  public void throttleNode(String nodeId, Duration duration)
+      throws IOException, InterruptedException {
+    // The shell resumes the node at the end of its input, and so also if this process is killed.
+    Process shell =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "while read signal; do kill -s $signal $0; done; kill -s CONT $0",
+                Long.toString(readPid(nodeId)))
+            .start();
+    try (Writer signals = shell.outputWriter()) {
+      long endNanos = System.nanoTime() + duration.toNanos();
+      while (System.nanoTime() - endNanos < 0) {
+        signals.append("STOP\n").flush();
+        Thread.sleep(3 * THROTTLED_SLICE_MILLIS);
+        signals.append("CONT\n").flush();
+        Thread.sleep(THROTTLED_SLICE_MILLIS);
+      }
+    }
+    shell.waitFor();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.foldlake.benchmarks.driver;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.benchmarks.faults.FaultSchedule;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.RowSummary;
@@ -42,7 +43,10 @@ public final class Driver {
    * @param outputDirectory where the time series is written, or null
    */
   public record Options(
-      boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
+      boolean keepTable,
+      boolean preloadByBucket,
+      @Nullable Path outputDirectory,
+      @Nullable FaultSchedule faults) {}
 
   private record Setup(
       Workload workload,
@@ -57,6 +61,7 @@ public final class Driver {
   private final Options options;
   private final RunListener listener;
   private final Violations violations = new Violations();
+  private List<FaultSchedule.Period> faultPeriods = List.of();
 
   public Driver(Connections connections, Exchange exchange, Options options, RunListener listener) {
     this.connections = connections;
@@ -185,12 +190,13 @@ public final class Driver {
     try (SideTables sideTables =
         new SideTables(
             client, workload, driverId.selectIndexes(workload.sideTableCount()), violations)) {
-      exchange.publishValue("result", runTraffic(traffic, sideTables, table, loader, monitor));
+      exchange.publishValue(
+          "result", runTraffic(traffic, sideTables, table, workload, loader, monitor));
     }
     if (monitor != null) {
       DriverResult result =
           DriverResult.mergeResults(exchange.awaitValues("result", DriverResult.class));
-      RunAnalysis analysis = new RunAnalysis(workload, result, monitor);
+      RunAnalysis analysis = new RunAnalysis(workload, result, monitor, faultPeriods);
       Report report =
           analysis.createReport(
               cluster,
@@ -215,6 +221,7 @@ public final class Driver {
       TrafficRun traffic,
       SideTables sideTables,
       Table table,
+      Workload workload,
       TableLoader loader,
       @Nullable ClusterMonitor monitor)
       throws IOException, InterruptedException {
@@ -236,6 +243,12 @@ public final class Driver {
       listener.reportStep("Starting the traffic");
       traffic.startTraffic(clock, monitor, listener);
       sideTables.startTraffic(clock);
+      if (options.faults() != null) {
+        faultPeriods =
+            options
+                .faults()
+                .injectFaults(client, table, workload.schedule(), clock, listener::reportStep);
+      }
       isComplete = runStep(traffic::awaitRequests);
       runStep(() -> sideTables.finishTraffic(clock, listener::reportStep));
       if (!isComplete) {

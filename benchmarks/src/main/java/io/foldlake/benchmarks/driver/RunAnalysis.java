@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+import io.foldlake.benchmarks.faults.FaultSchedule;
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.ServerCounters;
@@ -15,21 +16,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Turns the observations of a run into its report and its time series. */
 final class RunAnalysis {
+  private static final long MAX_DELIVERY_MICROS = 2_000_000;
+
   private final Workload workload;
   private final Schedule schedule;
   private final DriverResult result;
   private final ClusterMonitor monitor;
+  private final List<FaultSchedule.Period> faultPeriods;
   private final int start;
   private final int end;
   private final ServerCounters counters;
 
-  RunAnalysis(Workload workload, DriverResult result, ClusterMonitor monitor) {
+  RunAnalysis(
+      Workload workload,
+      DriverResult result,
+      ClusterMonitor monitor,
+      List<FaultSchedule.Period> faultPeriods) {
+    this.faultPeriods = faultPeriods;
     this.workload = workload;
     this.result = result;
     this.monitor = monitor;
@@ -69,13 +79,8 @@ final class RunAnalysis {
       addDelivery(report, "side_delivery", result.sideDeliveryLatencies());
     }
     report.putLatencies("commit", result.commitLatencies().sumSeconds(start, end));
-    report.putNumber(
-        "max_commit_gap_ms",
-        (double)
-                Arrays.stream(result.gapMicros(), start, result.gapMicros().length)
-                    .max()
-                    .orElseThrow()
-            / 1000);
+    report.putNumber("max_commit_gap_ms", computeMaxGapMillis(start, result.gapMicros().length));
+    faultPeriods.forEach(period -> addFaultPeriod(report, period));
     addAnalysts(report);
     // By that second the reader has read every change since the start.
     double catchUpSecond = result.catchUpSeconds().stream().reduce(Math::max).orElse(Double.NaN);
@@ -91,6 +96,31 @@ final class RunAnalysis {
     report.putValue("server_counters", increases);
     addVerification(report, wrongAnswers);
     return report;
+  }
+
+  private double computeMaxGapMillis(int startSecond, int endSecond) {
+    return (double) Arrays.stream(result.gapMicros(), startSecond, endSecond).max().orElseThrow()
+        / 1000;
+  }
+
+  private void addFaultPeriod(Report report, FaultSchedule.Period period) {
+    String prefix = period.name();
+    int startSecond = period.startSecond();
+    int endSecond = period.endSecond();
+    LatencySeries deliveries = result.deliveryLatencies();
+    report.putValue(prefix + "_node", period.node());
+    report.putLatencies(prefix + "_delivery", deliveries.sumSeconds(startSecond, endSecond));
+    report.putValue(
+        prefix + "_late_seconds",
+        IntStream.range(startSecond, endSecond)
+            .filter(second ->
+                deliveries.sumSeconds(second, second + 1).getMaxValue() > MAX_DELIVERY_MICROS)
+            .count());
+    report.putNumber(prefix + "_max_commit_gap_ms", computeMaxGapMillis(startSecond, endSecond));
+    report.putPercentile(
+        prefix + "_lookup_max_ms",
+        result.lookupLatencies().sumSeconds(startSecond, endSecond),
+        100);
   }
 
   /** Minutes count from the first commit, so they include the warm-up. */

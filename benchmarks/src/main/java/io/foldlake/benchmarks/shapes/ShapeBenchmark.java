@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.benchmarks.driver.Connections;
 import io.foldlake.benchmarks.driver.RunListener;
 import io.foldlake.benchmarks.driver.TaskGroup;
+import io.foldlake.benchmarks.faults.Fault;
+import io.foldlake.benchmarks.faults.NodeControl;
+import io.foldlake.benchmarks.faults.NodeRoles;
 import io.foldlake.benchmarks.metrics.ProcessCounters;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.RunClock;
@@ -14,7 +17,6 @@ import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.NodeStatistics;
 import io.foldlake.client.Table;
-import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.time.Duration;
@@ -161,38 +163,11 @@ public final class ShapeBenchmark {
 
   /** Returns when the node runs again. */
   private void injectFault(Shape shape, Table table) throws IOException, InterruptedException {
-    NodeControl control = requireNonNull(nodeControl);
-    TableDescription description = table.describeTable();
-    String committer = requireNonNull(description.committer());
-    String leader = requireNonNull(client.describeCluster().leader());
-    String nodeId =
-        switch (shape) {
-          case KILL_LEADER, PAUSE_LEADER -> leader;
-          case KILL_COMMITTER, PAUSE_COMMITTER -> committer;
-          default ->
-              description.bucketOwners().stream()
-                  .filter(owner -> !owner.equals(committer) && !owner.equals(leader))
-                  .findFirst()
-                  .orElse(committer);
-        };
-    report.putValue(
-        shape.getName() + "_node",
-        "%s leader=%b committer=%b owner=%b"
-            .formatted(
-                nodeId,
-                nodeId.equals(leader),
-                nodeId.equals(committer),
-                description.bucketOwners().contains(nodeId)));
-    control.signalNode(nodeId, shape.isPause() ? "STOP" : "KILL");
-    try {
-      Thread.sleep(OUTAGE_DURATION);
-    } finally {
-      if (shape.isPause()) {
-        control.signalNode(nodeId, "CONT");
-      } else {
-        control.restartNodes();
-      }
-    }
+    Fault fault = new Fault.Converter().convert(shape.getName());
+    NodeRoles roles = NodeRoles.readRoles(client, table, Duration.ZERO);
+    String nodeId = roles.selectNode(fault.role());
+    report.putValue(shape.getName() + "_node", roles.describeNode(nodeId));
+    fault.injectFault(requireNonNull(nodeControl), nodeId, OUTAGE_DURATION);
   }
 
   private Map<String, Double> sampleCounters() {

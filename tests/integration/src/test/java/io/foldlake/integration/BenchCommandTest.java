@@ -9,6 +9,7 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import io.foldlake.integration.ProcessCluster.CommandResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +149,28 @@ class BenchCommandTest {
                   .get("bulk_load_changes_per_second")
                   .asDouble())
           .isPositive();
+    }
+  }
+
+  @Test
+  void reportsEachFaultOfALocalCluster() throws Exception {
+    try (ProcessCluster ports = new ProcessCluster(directory)) {
+      ProcessBuilder command =
+          ports.prepareCommand(
+              ("bench --rows 20000 --rate 1000 --buckets 4 --writers 4 --warmup 0 --duration 9"
+                      + " --nodes 3 --replicas 3 --memory 768m --faults slow_gateway,pause_committer")
+                  .split(" "));
+      command.environment().remove("FOLDLAKE_ENDPOINT");
+      Path output = directory.resolve("output.txt");
+
+      int exitCode =
+          command.redirectErrorStream(true).redirectOutput(output.toFile()).start().waitFor();
+
+      assertThat(Files.readString(output))
+          .containsPattern("no_fault_delivery_max_ms +\\d")
+          .containsPattern("slow_gateway_node .* gateway=true")
+          .containsPattern("pause_committer_node .* committer=true");
+      assertThat(exitCode).isZero();
     }
   }
 
