@@ -141,6 +141,23 @@ def test_refuses_a_snapshot_id_of_a_dropped_table_in_every_call(table, successor
     assert successor.scan_rows().to_arrow()["id"].to_pylist() == [11]
 
 
+def test_refuses_a_base_snapshot_id_of_a_dropped_table(cluster, successor):
+    rows = [{"id": 11, "value": "stale"}]
+    with pytest.raises(foldlake.TableNotFoundError):
+        successor.open_writer("stale").upsert_rows(rows, base_snapshot_id=1)
+    base = {"base_snapshot_id": 1}
+    with flight.connect(cluster.get_node(0)["endpoint"]) as connection:
+        for command_fields, marker_fields in [(base, {}), ({}, base)]:
+            command = json.dumps({"op": "commit", "table": successor.name, **command_fields})
+            stream, _ = connection.do_put(flight.FlightDescriptor.for_command(command), successor.schema)
+            with pytest.raises(pa.ArrowException, match="TABLE_NOT_FOUND"), stream:
+                stream.write_with_metadata(
+                    pa.RecordBatch.from_pylist(rows, successor.schema),
+                    json.dumps({"commit": True, **marker_fields}).encode(),
+                )
+    assert successor.get_row(11) == {"id": 11, "value": "a"}
+
+
 def test_refuses_a_snapshot_id_of_a_dropped_table_in_commands(run_command, table, successor):
     for arguments in [
         ("scan", successor.name, "--snapshot-id=2"),

@@ -11,6 +11,7 @@ from pyarrow import flight
 
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.locator import TableLocator
+from foldlake.positions import SnapshotId, resolve_position
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class TableReference:
     name: str
     table_id: str
     bucket_count: int
+    max_dropped_snapshot_id: int
     _versions: dict[tuple[str, str], int] = field(default_factory=dict, init=False)
 
     @cached_property
@@ -29,6 +31,9 @@ class TableReference:
 
     def encode_request(self, **fields: Any) -> bytes:
         return encode_request({"table": self.name, "table_id": self.table_id, **fields})
+
+    def resolve_position(self, position: int | str) -> SnapshotId:
+        return resolve_position(position, self.name, self.table_id, self.max_dropped_snapshot_id)
 
     def run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
         request = {"table": self.name, "table_id": self.table_id, **fields}

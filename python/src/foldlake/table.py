@@ -39,9 +39,10 @@ class Table:
         self.name = name
         self.table_id: str = description["table_id"]
         self.bucket_count: int = description["bucket_count"]
-        self._reference = TableReference(pool, name, self.table_id, self.bucket_count)
+        self._reference = TableReference(
+            pool, name, self.table_id, self.bucket_count, description["max_dropped_snapshot_id"]
+        )
         self.schema_version = self._read_schema(description)
-        self._max_dropped_snapshot_id: int = description["max_dropped_snapshot_id"]
         self._idle_writers: list[Writer] = []
 
     @property
@@ -76,12 +77,12 @@ class Table:
         With `base_snapshot_id`, raise `ConflictError` if a key has another row than in that snapshot.
         """
         with self._borrow_writer() as writer:
-            return writer.upsert_rows(rows, base_snapshot_id=self._resolve_snapshot(base_snapshot_id, None))
+            return writer.upsert_rows(rows, base_snapshot_id=base_snapshot_id)
 
     def delete_rows(self, keys: Rows, *, base_snapshot_id: int | str | None = None) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
         with self._borrow_writer() as writer:
-            return writer.delete_rows(keys, base_snapshot_id=self._resolve_snapshot(base_snapshot_id, None))
+            return writer.delete_rows(keys, base_snapshot_id=base_snapshot_id)
 
     def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
         """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
@@ -353,7 +354,7 @@ class Table:
     def _resolve_position(self, position: int | str | datetime.datetime) -> SnapshotId:
         if isinstance(position, datetime.datetime):
             return self.find_position(position)
-        return resolve_position(position, self.name, self.table_id, self._max_dropped_snapshot_id)
+        return self._reference.resolve_position(position)
 
     def _resolve_bound(self, position: int | str | datetime.datetime) -> SnapshotId:
         """Resolve a further snapshot of a stream. A plain number is of the same table as its start."""

@@ -24,7 +24,7 @@ from foldlake.conversion import (
 from foldlake.errors import ConflictError, FoldlakeError, InvalidArgumentError, SequenceError, parse_error
 from foldlake.gateways import CALL_ERRORS, encode_request
 from foldlake.mutation import Mutation
-from foldlake.positions import SnapshotId, resolve_position
+from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
 from foldlake.schema import SchemaVersion
 
@@ -136,7 +136,7 @@ class Writer:
         self, rows: pa.Table, source_position: str | None, base_snapshot_id: int | str | None = None
     ) -> CommitResult:
         if base_snapshot_id is not None:
-            base_snapshot_id = resolve_position(base_snapshot_id, self._table.name, self._table.table_id, 0)
+            base_snapshot_id = self._table.resolve_position(base_snapshot_id)
         commit = _Commit(flatten_encodings(rows), source_position, base_snapshot_id)
         if self._process_id != os.getpid():
             # Equal commits of two processes with one writer id and sequence would be applied once.

@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -128,12 +129,11 @@ public final class TableWriter implements AutoCloseable {
   }
 
   /**
-   * Commits the rows only if each of their keys has the same row, or none, as in {@code
-   * baseSnapshotId}. Otherwise it throws CONFLICT, and the writer stays usable.
+   * Commits the rows only if each of their keys has the same row, or none, as in {@code base}.
+   * Otherwise it throws CONFLICT, and the writer stays usable.
    */
-  public CommitResult commitRowsIfUnchanged(VectorSchemaRoot rows, long baseSnapshotId) {
-    return runCommit(
-        () -> submitCommit(List.of(rows), encodeCondition(baseSnapshotId, null), true));
+  public CommitResult commitRowsIfUnchanged(VectorSchemaRoot rows, ChangelogPosition base) {
+    return runCommit(() -> submitCommit(List.of(rows), encodeCondition(base, null), true));
   }
 
   /**
@@ -141,8 +141,8 @@ public final class TableWriter implements AutoCloseable {
    * continue, and {@code sourcePosition} is not stored.
    */
   public CompletableFuture<CommitResult> commitBatchesIfUnchangedAsync(
-      Iterable<VectorSchemaRoot> batches, long baseSnapshotId, @Nullable String sourcePosition) {
-    return submitCommit(batches, encodeCondition(baseSnapshotId, sourcePosition), false);
+      Iterable<VectorSchemaRoot> batches, ChangelogPosition base, @Nullable String sourcePosition) {
+    return submitCommit(batches, encodeCondition(base, sourcePosition), false);
   }
 
   /** Waits for the commits started so far, and throws the error of the first that failed. */
@@ -184,9 +184,14 @@ public final class TableWriter implements AutoCloseable {
         : Json.encodeObject("commit", true, "source_position", sourcePosition);
   }
 
-  private static byte[] encodeCondition(long baseSnapshotId, @Nullable String sourcePosition) {
+  private byte[] encodeCondition(ChangelogPosition base, @Nullable String sourcePosition) {
     return Json.encodeObject(
-        "commit", true, "base_snapshot_id", baseSnapshotId, "source_position", sourcePosition);
+        "commit",
+        true,
+        "base_snapshot_id",
+        table.resolvePosition(base),
+        "source_position",
+        sourcePosition);
   }
 
   private CompletableFuture<CommitResult> submitCommit(

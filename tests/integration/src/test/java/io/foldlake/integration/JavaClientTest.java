@@ -84,10 +84,14 @@ class JavaClientTest extends RunningClusterTest {
                 List.of(List.of(1L, 2L, "U"), List.of(3L, 2L, "U")), client);
         VectorSchemaRoot third =
             CounterTable.createChanges(List.of(List.of(2L, 3L, "U")), client)) {
-      writer.commitRowsIfUnchanged(first, 0);
-      assertErrorCode(ErrorCode.CONFLICT, () -> writer.commitRowsIfUnchanged(second, 0));
-      var conflicting = writer.commitBatchesIfUnchangedAsync(List.of(second), 0, null);
-      var later = writer.commitBatchesIfUnchangedAsync(List.of(third), 0, "end");
+      ChangelogPosition base = table.createPosition(0);
+      assertErrorCode(
+          ErrorCode.TABLE_NOT_FOUND,
+          () -> writer.commitRowsIfUnchanged(first, new ChangelogPosition("0123456789abcdef", 0)));
+      writer.commitRowsIfUnchanged(first, base);
+      assertErrorCode(ErrorCode.CONFLICT, () -> writer.commitRowsIfUnchanged(second, base));
+      var conflicting = writer.commitBatchesIfUnchangedAsync(List.of(second), base, null);
+      var later = writer.commitBatchesIfUnchangedAsync(List.of(third), base, "end");
 
       assertThat(later.join().sequence()).isEqualTo(4);
       assertThatThrownBy(conflicting::join).cause().hasMessageStartingWith("CONFLICT: ");

@@ -65,6 +65,8 @@ public final class CommitReceiver implements CallListener {
   private final @Nullable Long writerEpoch;
 
   /** The base of the commits whose own metadata has none. */
+  private final JsonRequest request;
+
   private final @Nullable Long defaultBaseSnapshotId;
 
   private RowDecoder decoder;
@@ -113,6 +115,8 @@ public final class CommitReceiver implements CallListener {
       nextReplySequence = sequence;
     }
     this.table = context.openTable(call, request);
+    this.request = request;
+    GatewayContext.checkSnapshotId(table, request, defaultBaseSnapshotId);
     this.tableName = request.getName("table");
     this.call = call;
     this.isStream = isStream;
@@ -331,6 +335,7 @@ public final class CommitReceiver implements CallListener {
         }
         return false;
       }
+      GatewayContext.checkSnapshotId(table, request, markerBaseId);
       sourcePosition = position;
       baseSnapshotId = markerBaseId == null ? defaultBaseSnapshotId : markerBaseId;
       lastCommitMetadata = metadata;
