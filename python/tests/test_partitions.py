@@ -197,13 +197,36 @@ def test_reads_the_files_of_unreachable_owners_through_any_gateway(
     assert (endpoints.count(None), len(endpoints)) == (1, 4 - unreachable_count)
 
 
-def test_bounds_the_streams_and_returns_to_one_for_small_commits(busy_table, opened_assignments, monkeypatch):
-    monkeypatch.setattr(planner, "_MAX_OWNER_COUNT", 1)
+def test_does_not_poll_owners_that_its_streams_confirm(busy_table, monkeypatch):
+    monkeypatch.setattr(planner, "_REFRESH_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(planner, "_MAX_CONFIRMED_AGE_SECONDS", 3600)
+    refresh_owners = planner.PartitionPlanner._refresh_owners
+    refresh_positions = []
+    seeds = itertools.count(1000)
+
+    def record_refresh(self, position):
+        refresh_positions.append(position)
+        refresh_owners(self, position)
+
+    monkeypatch.setattr(planner.PartitionPlanner, "_refresh_owners", record_refresh)
+    stream = iter(busy_table.read_changes(busy_table.describe_table()["snapshot_id"]))
+
+    def read_and_count_snapshots_since_refresh():
+        snapshot_id = commit_rows(busy_table, 300, next(seeds))
+        while next(stream).snapshot_id < snapshot_id:
+            pass
+        return snapshot_id - refresh_positions[-1]
+
+    wait_until(lambda: read_and_count_snapshots_since_refresh() >= 16)
+
+
+def test_returns_to_one_stream_for_small_commits(busy_table, opened_assignments, monkeypatch):
+    monkeypatch.setattr(planner, "_MAX_CONFIRMED_AGE_SECONDS", 0)
     monkeypatch.setattr(planner, "_REFRESH_INTERVAL_SECONDS", 0)
     start = get_start(busy_table)
     stream = iter(busy_table.read_changes(start))
     snapshots = [next(stream)]
-    assert len(opened_assignments) == 2
+    assert len(opened_assignments) == 3
 
     def commit_and_get_last_assignment():
         snapshot_id = commit_rows(busy_table, 1, len(snapshots))

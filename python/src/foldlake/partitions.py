@@ -67,6 +67,7 @@ class PartitionedReader:
         self._position = position
         self._planner = PartitionPlanner(table, fields["buckets"], position)
         self._partitions: dict[Assignment, _Partition] = {}
+        self._routing_version: int | None = None
 
     def read_snapshot(self) -> tuple[pa.Table, dict[str, Any]] | None:
         """Return the rows and the end marker of the next snapshot, or None after the end snapshot."""
@@ -78,6 +79,7 @@ class PartitionedReader:
             batches += part
         last_batch, marker = batches[-1]
         self._position = marker["end_of_snapshot"]
+        self._routing_version = marker.get("routing_version")
         if marker.get("schema_changed"):
             # An Arrow stream has one schema, so each change of columns needs new calls.
             self.close()
@@ -91,7 +93,7 @@ class PartitionedReader:
             self._partitions.popitem()[1].close()
 
     def _follow_owners(self) -> None:
-        assignments = self._planner.plan_partitions(self._position)
+        assignments = self._planner.plan_partitions(self._position, self._routing_version)
         for assignment, partition in list(self._partitions.items()):
             if partition.has_moved() or assignment not in assignments:
                 self._partitions.pop(assignment).close()

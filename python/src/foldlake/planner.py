@@ -12,8 +12,8 @@ from typing import NamedTuple
 from foldlake.reference import TableReference
 
 _REFRESH_INTERVAL_SECONDS = 2
-# Bounds the connections of a reader. Any gateway serves the buckets of further owners.
-_MAX_OWNER_COUNT = 64
+# A routing version does not tell whether a table has become too quiet for partitions.
+_MAX_CONFIRMED_AGE_SECONDS = 30
 
 
 class Assignment(NamedTuple):
@@ -29,19 +29,25 @@ class PartitionPlanner:
     def __init__(self, table: TableReference, selected_buckets: Sequence[int] | None, position: int) -> None:
         self._table = table
         self._selected_buckets = selected_buckets
-        # The key None has the buckets for any gateway. Empty while a single stream is better.
-        self._buckets_by_owner: dict[str | None, tuple[int, ...]] = {}
+        # Empty while a single stream is better.
+        self._buckets_by_owner: dict[str, tuple[int, ...]] = {}
         self._next_refresh_time = 0.0
+        self._routing_version: int | None = None
+        self._expiry_time = 0.0
         self._refresh_owners(position)
 
-    def plan_partitions(self, position: int) -> list[Assignment]:
-        """Return assignments that include every file once, without waiting for the cluster."""
-        if time.monotonic() >= self._next_refresh_time:
+    def plan_partitions(self, position: int, routing_version: int | None = None) -> list[Assignment]:
+        """Return assignments that include every file once, without waiting for the cluster.
+
+        `routing_version` is that of the last snapshot's marker.
+        """
+        is_confirmed = routing_version is not None and routing_version == self._routing_version
+        if time.monotonic() >= max(self._next_refresh_time, self._expiry_time if is_confirmed else 0):
             self._next_refresh_time = math.inf
             threading.Thread(target=self._refresh_owners, args=(position,), name="foldlake-locate").start()
         groups: dict[str | None, tuple[int, ...]] = {}
         for owner, buckets in self._buckets_by_owner.items():
-            endpoint = None if owner is None else self._table.pool.nodes.find_endpoint(owner)
+            endpoint = self._table.pool.nodes.find_endpoint(owner)
             groups[endpoint] = groups.get(endpoint, ()) + buckets
         if not any(groups):
             return [Assignment(None, None)]
@@ -51,16 +57,17 @@ class PartitionPlanner:
         pool = self._table.pool
         if reply := pool.try_action("locate_buckets", self._table.encode_request(after_snapshot_id=position)):
             groups = self._group_buckets(reply["bucket_owners"] if reply["partitioned"] else [])
-            pool.nodes.check_nodes(owner for owner in groups if owner is not None)
+            pool.nodes.check_nodes(groups)
             self._buckets_by_owner = groups
+            self._routing_version = reply.get("routing_version")
+            self._expiry_time = time.monotonic() + _MAX_CONFIRMED_AGE_SECONDS
         self._next_refresh_time = time.monotonic() + _REFRESH_INTERVAL_SECONDS
 
-    def _group_buckets(self, owners: Sequence[str]) -> dict[str | None, tuple[int, ...]]:
+    def _group_buckets(self, owners: Sequence[str]) -> dict[str, tuple[int, ...]]:
         """Give the buckets of an owner without selected ones to another, since owners can change."""
         selected = range(len(owners)) if self._selected_buckets is None else set(self._selected_buckets)
         needed = list(dict.fromkeys(owner for bucket, owner in enumerate(owners) if bucket in selected))
-        keys = {owner: owner if index < _MAX_OWNER_COUNT else None for index, owner in enumerate(needed)}
-        groups: dict[str | None, list[int]] = {}
+        groups: dict[str, list[int]] = {owner: [] for owner in needed}
         for bucket, owner in enumerate(owners if needed else []):
-            groups.setdefault(keys.get(owner, needed[0]), []).append(bucket)
+            groups[owner if owner in groups else needed[0]].append(bucket)
         return {owner: tuple(buckets) for owner, buckets in groups.items()}

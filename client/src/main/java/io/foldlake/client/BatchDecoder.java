@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
@@ -34,6 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchDecoder implements AutoCloseable {
   private static final long UNCOMPRESSED_MARKER = -1;
+
+  /**
+   * More decoding threads than cores gain nothing. In a new process they starve the JIT compiler,
+   * and so stay in profiled code that is many times slower. See journal/parallel-readers.md.
+   */
+  private static final Semaphore DECODING_PERMITS =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
   private final BufferAllocator allocator;
   private final BufferUnpacker unpacker = new BufferUnpacker();
@@ -103,6 +111,15 @@ final class BatchDecoder implements AutoCloseable {
 
   /** Decodes a message that has rows. */
   DecodedBatch decodeBatch(FlightMessage message, Schema schema) {
+    DECODING_PERMITS.acquireUninterruptibly();
+    try {
+      return decodeBuffers(message, schema);
+    } finally {
+      DECODING_PERMITS.release();
+    }
+  }
+
+  private DecodedBatch decodeBuffers(FlightMessage message, Schema schema) {
     RecordBatch batch = requireNonNull(message.getRecordBatch());
     BodyCompression compression = batch.compression();
     boolean isLz4 = compression != null && compression.codec() != CompressionType.ZSTD;

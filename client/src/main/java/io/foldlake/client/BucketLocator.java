@@ -19,6 +19,9 @@ final class BucketLocator {
 
   private static final long FIRST_REPLY_TIMEOUT_MILLIS = 1000;
 
+  /** A routing version does not tell whether a table has become too quiet for partitions. */
+  private static final long MAX_CONFIRMED_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /**
    * @param lookupNodes the node id for the lookups of each bucket, or none if they are unknown
    * @param changelogNodes the node id from which this client reads the changelog of each bucket, or
@@ -34,6 +37,9 @@ final class BucketLocator {
   private volatile Locations locations = new Locations(List.of(), List.of(), List.of());
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private long nextRefreshNanos = System.nanoTime();
+  private long requestNanos;
+  private boolean isConfirmed;
+  private volatile @Nullable JsonNode routingVersion;
 
   BucketLocator(Table table, Duration refreshInterval) {
     this.refreshInterval = refreshInterval;
@@ -47,8 +53,9 @@ final class BucketLocator {
    */
   Locations getLocations(@Nullable Long afterSnapshotId) {
     GatewayPool pool = table.getPool();
-    if (refresh.isDone() && System.nanoTime() - nextRefreshNanos >= 0 && pool.hasSeveralNodes()) {
-      nextRefreshNanos = System.nanoTime() + refreshInterval.toNanos();
+    if (isRefreshDue() && pool.hasSeveralNodes()) {
+      requestNanos = System.nanoTime();
+      nextRefreshNanos = requestNanos + refreshInterval.toNanos();
       refresh =
           pool.tryAction(
                   "locate_buckets", table.encodeRequest("after_snapshot_id", afterSnapshotId))
@@ -64,6 +71,18 @@ final class BucketLocator {
         refresh
             .thenApply(ignored -> true)
             .completeOnTimeout(false, FIRST_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  /** No request is sent while the {@code metadata} of markers confirms the known locations. */
+  void observeMarker(JsonNode metadata) {
+    isConfirmed = metadata.path("routing_version").equals(routingVersion);
+  }
+
+  private boolean isRefreshDue() {
+    long nowNanos = System.nanoTime();
+    return refresh.isDone()
+        && nowNanos - nextRefreshNanos >= 0
+        && (!isConfirmed || nowNanos - requestNanos >= MAX_CONFIRMED_AGE_NANOS);
   }
 
   /** Takes the commit gateways from the reply to a commit. */
@@ -99,5 +118,6 @@ final class BucketLocator {
                 ? replaceOwners(owners, readerRelays)
                 : List.of(),
             Json.convertList(reply.required("commit_gateways"), String.class));
+    routingVersion = reply.get("routing_version");
   }
 }

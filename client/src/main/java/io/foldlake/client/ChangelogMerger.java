@@ -99,6 +99,7 @@ final class ChangelogMerger implements AutoCloseable {
     }
     if (unfinished.isEmpty()) {
       position = snapshotId;
+      locator.observeMarker(batch.message().metadata());
       if (batch.isSchemaChange()) {
         // An Arrow stream has one schema, so the next snapshot needs new calls.
         close();

@@ -196,9 +196,19 @@ final class Gateway {
 
   /** Returns how long a call has waited without any answer from this gateway. */
   long getSilenceNanos(long nowNanos) {
-    return Math.min(
-        nowNanos - lastResponseNanos,
-        calls.stream().mapToLong(call -> call.getSilenceNanos(nowNanos)).max().orElse(0));
+    long callSilenceNanos = 0;
+    for (GatewayCall call : calls) {
+      callSilenceNanos = Math.max(callSilenceNanos, call.getSilenceNanos(nowNanos));
+    }
+    return Math.min(nowNanos - lastResponseNanos, callSilenceNanos);
+  }
+
+  /** Returns false if the gateway is healthy and not silent, so that no detector would act. */
+  boolean needsCheck(long nowNanos) {
+    return getHealth() != Health.HEALTHY
+        || isCheckingHealth()
+        || (nowNanos - lastResponseNanos > SILENCE_NANOS
+            && getSilenceNanos(nowNanos) > SILENCE_NANOS);
   }
 
   /** Returns whether the current connection has delivered an answer. */

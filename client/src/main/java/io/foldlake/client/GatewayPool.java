@@ -15,8 +15,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,14 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class GatewayPool implements AutoCloseable {
-  private static final long CHECK_INTERVAL_MILLIS = 50;
-
-  /** Bounds the connections of one client, and so of a large cluster. */
+  /** Bounds the connections of one client, other than those to the owners that it reads from. */
   private static final int MAX_DISCOVERED_COUNT = 16;
 
-  /** The same bound for a client that reads, which also connects to the owners of buckets. */
-  private static final int MAX_OWNER_COUNT = 64;
-
+  private static final int MIN_WINDOW_BYTES = 256 << 10;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
   private static final int TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -48,7 +42,9 @@ final class GatewayPool implements AutoCloseable {
   private final int configuredCount;
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
-  private final ScheduledExecutorService timer;
+  private final Runnable check = this::checkGateways;
+  private boolean isClosed;
+  private volatile boolean hasActionFailed;
   private volatile Map<String, String> endpointsByNodeId = Map.of();
   private volatile Map<String, String> nodeIdsByEndpoint = Map.of();
   private volatile @Nullable SslContext tlsContext;
@@ -62,18 +58,7 @@ final class GatewayPool implements AutoCloseable {
         .endpoints()
         .forEach(endpoint -> addGateway(Endpoint.parseEndpoint(endpoint).toString()));
     configuredCount = gateways.size();
-    timer =
-        Executors.newSingleThreadScheduledExecutor(task -> {
-          Thread thread = new Thread(task, "foldlake-client-timer");
-          thread.setDaemon(true);
-          return thread;
-        });
-    var unused =
-        timer.scheduleWithFixedDelay(
-            this::checkGateways,
-            CHECK_INTERVAL_MILLIS,
-            CHECK_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+    ClientTimer.addCheck(check);
   }
 
   List<Gateway> listGateways() {
@@ -134,12 +119,10 @@ final class GatewayPool implements AutoCloseable {
    */
   synchronized @Nullable Gateway findNodeGateway(String nodeId) {
     String endpoint = endpointsByNodeId.get(nodeId);
-    if (endpoint == null || timer.isShutdown()) {
+    if (endpoint == null || isClosed) {
       return null;
     }
-    if (gateways.size() < configuredCount + MAX_OWNER_COUNT) {
-      addGateway(endpoint);
-    }
+    addGateway(endpoint);
     Gateway gateway = gatewaysByEndpoint.get(endpoint);
     return gateway != null && gateway.getHealth() == Gateway.Health.HEALTHY ? gateway : null;
   }
@@ -163,7 +146,16 @@ final class GatewayPool implements AutoCloseable {
   }
 
   private void checkGateways() {
+    long nowNanos = System.nanoTime();
+    if (gateways.stream().anyMatch(gateway -> gateway.needsCheck(nowNanos))) {
+      runFailureDetectors();
+    }
+    if (options.isDiscoveryEnabled() && nowNanos - nextDiscoveryNanos > 0) {
+      var unused = discoverGateways();
+    }
+  }
 
+  private void runFailureDetectors() {
     // Of the two healthiest gateways, one is the best alternative to any gateway.
     List<Map.Entry<Gateway, Gateway.Health>> best =
         gateways.stream()
@@ -179,9 +171,6 @@ final class GatewayPool implements AutoCloseable {
           suspicionTimeout);
     }
     requestLivenessReport();
-    if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
-      var unused = discoverGateways();
-    }
   }
 
   /** While a gateway is silent, asks others whether its node has failed. */
@@ -215,11 +204,21 @@ final class GatewayPool implements AutoCloseable {
                 () -> nextDiscoveryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500)));
   }
 
-  /** Sends an action to one gateway, once. The result is empty after any failure. */
+  /**
+   * Sends an action to one gateway, once. The result is empty after any failure. A handshake costs
+   * far more than the action, so it opens a connection only if there is none, or after a failure.
+   */
   CompletableFuture<Optional<JsonNode>> tryAction(String type, byte[] body) {
-    return UnaryCall.startAttempt(
-            selectGateway(null), FlightMethod.DO_ACTION, Gateway.encodeAction(type, body))
-        .thenApply(reply -> reply.map(Gateway::parseActionResult));
+    List<Gateway> connected = gateways.stream().filter(Gateway::isConnected).toList();
+    Gateway gateway =
+        connected.isEmpty() || hasActionFailed
+            ? selectGateway(null)
+            : connected.get(Math.floorMod(nextIndex.getAndIncrement(), connected.size()));
+    return UnaryCall.startAttempt(gateway, FlightMethod.DO_ACTION, Gateway.encodeAction(type, body))
+        .thenApply(reply -> {
+          hasActionFailed = reply.isEmpty();
+          return reply.map(Gateway::parseActionResult);
+        });
   }
 
   private synchronized void updateGateways(JsonNode nodes) {
@@ -252,7 +251,7 @@ final class GatewayPool implements AutoCloseable {
     }
     Collections.shuffle(aliveEndpoints);
     for (String endpoint : aliveEndpoints) {
-      if (!timer.isShutdown() && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
+      if (!isClosed && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
         addGateway(endpoint);
       }
     }
@@ -288,13 +287,14 @@ final class GatewayPool implements AutoCloseable {
 
   /** A reader has a stream on each node, so the window of a new connection bounds their sum. */
   private int getWindowBytes() {
-    int nodeCount = Math.max(1, Math.min(endpointsByNodeId.size(), MAX_OWNER_COUNT));
-    return Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeCount);
+    int nodeCount = Math.max(1, endpointsByNodeId.size());
+    return Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeCount));
   }
 
   @Override
   public synchronized void close() {
-    timer.shutdownNow();
+    isClosed = true;
+    ClientTimer.removeCheck(check);
     gateways.forEach(Gateway::closeGateway);
   }
 }

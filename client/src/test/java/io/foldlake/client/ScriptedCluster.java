@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -182,6 +183,7 @@ final class ScriptedCluster implements AutoCloseable {
     final FlightServer server;
     final PausableProxy proxy;
     final AtomicInteger healthCheckCount = new AtomicInteger();
+    final List<String> actionTypes = new CopyOnWriteArrayList<>();
     volatile boolean isConnected = true;
 
     FakeGateway() throws IOException {
@@ -196,6 +198,7 @@ final class ScriptedCluster implements AutoCloseable {
 
     @Override
     public void doAction(CallContext context, Action action, StreamListener<Result> listener) {
+      actionTypes.add(action.getType());
       if (isActionLost.test(action.getType())) {
         listener.onError(CallStatus.UNAVAILABLE.toRuntimeException());
         return;
@@ -215,6 +218,8 @@ final class ScriptedCluster implements AutoCloseable {
                 }
                 case "locate_buckets" ->
                     Json.encodeObject(
+                        "routing_version",
+                        bucketOwners.hashCode(),
                         "bucket_owners",
                         bucketOwners.stream().map(index -> "n" + index).toList(),
                         "partitioned",

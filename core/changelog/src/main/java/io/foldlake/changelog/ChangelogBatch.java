@@ -52,12 +52,14 @@ public final class ChangelogBatch {
     return bucketRanges;
   }
 
-  /** Returns the stored rows that are changes, or null if all are. */
-  public @Nullable BitSet getRowMask() {
-    if (maskedRows.isEmpty()) {
+  /** Returns the stored rows that are changes in {@code buckets}, or null if all are. */
+  public @Nullable BitSet getRowMask(BitSet buckets) {
+    BitSet mask = new BitSet();
+    mask.or(maskedRows);
+    bucketRanges.addUnselectedRows(buckets, mask);
+    if (mask.isEmpty()) {
       return null;
     }
-    BitSet mask = (BitSet) maskedRows.clone();
     mask.flip(0, getRowCount());
     return mask;
   }

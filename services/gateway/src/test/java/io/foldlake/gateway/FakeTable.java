@@ -131,6 +131,7 @@ final class FakeTable {
                 Map.entry("getTableName", _ -> "fake"),
                 Map.entry("getTableId", _ -> "0123"),
                 Map.entry("getRecoveryCount", _ -> 0L),
+                Map.entry("getRoutingVersion", _ -> 0),
                 Map.entry("getDefinition", _ -> DEFINITION),
                 Map.entry("getRoutingHints", _ -> new RoutingHints(commitGateways, Map.of())),
                 Map.entry("beginCommit", _ -> beginCommit()),

@@ -211,6 +211,24 @@ class PackedDeliveryTest {
         .isEqualTo(readWithStockClient("single", "'buckets':[1]"));
   }
 
+  @Test
+  void sendsStoredBytesToReadersOfMostBucketsOrFewColumns() throws Exception {
+    ChangelogRequest all = ChangelogRequest.startAfter(0);
+    Delivery masked =
+        deliverChanges(
+            "masked",
+            List.of(
+                all.withBuckets(List.of(0, 2, 3)),
+                all.withColumns(List.of("id", "stops")).withBuckets(List.of(2))));
+
+    assertThat(masked.counters()).containsEntry(CONVERTED_BYTES, 0L);
+    assertThat(masked.rowsByReader())
+        .noneMatch(List::isEmpty)
+        .containsExactly(
+            readWithStockClient("masked", "'buckets':[0,2,3]"),
+            readWithStockClient("masked", "'columns':['id','stops'],'buckets':[2]"));
+  }
+
   /** Returns all changes of a table. {@code fields} are added to the ticket, in single quotes. */
   @SuppressWarnings("try") // The close methods of Flight declare InterruptedException.
   private List<String> readWithStockClient(String tableName, String fields) throws Exception {

@@ -46,6 +46,8 @@ public final class LocateAction {
                     "lookups",
                     relay.getValue().takesLookups()))
             .toList(),
+        "routing_version",
+        hints.computeRoutingVersion(owners),
         "partitioned",
         afterSnapshotId != null
             && shouldPartition(table, afterSnapshotId, Set.copyOf(owners).size()));

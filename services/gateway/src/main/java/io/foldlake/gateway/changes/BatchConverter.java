@@ -74,7 +74,7 @@ record BatchConverter(
           if (appendsCommitTime) {
             result = appendCommitTime(result, commitMillis);
           }
-          return copyBatch(result, stored == null ? null : batch.getRowMask(), pool);
+          return copyBatch(result, stored == null ? null : batch.getRowMask(buckets), pool);
         });
   }
 

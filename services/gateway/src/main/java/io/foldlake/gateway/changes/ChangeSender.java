@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeSender {
   private static final int MAX_CONVERSION_COUNT = 4;
 
+  /** Sending and unpacking this many unneeded bytes costs about as much as a message. */
+  private static final int MAX_MASKED_BYTES = 16 << 10;
+
   /** What a stream selects, and the form in which it receives that. */
   record Options(
       FileSelection files,
@@ -99,7 +102,15 @@ final class ChangeSender {
   }
 
   void sendEndOfSnapshot(long snapshotId) {
-    sendMetadata(BatchSender.encodeMetadata("end_of_snapshot", snapshotId));
+    sendMetadata(("{" + formatMarker(snapshotId) + "}").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private String formatMarker(long snapshotId) {
+    return "\"end_of_snapshot\":"
+        + snapshotId
+        + (options.files().isPartition()
+            ? ",\"routing_version\":" + table.getRoutingVersion()
+            : "");
   }
 
   /**
@@ -168,16 +179,27 @@ final class ChangeSender {
     return true;
   }
 
-  /** Returns the stored bytes of the selected columns, or null if they need a conversion. */
+  /**
+   * Returns the stored bytes of the selected columns, with a mask for other buckets' rows, or null
+   * if they need a conversion.
+   */
   private @Nullable SendableBatch findSendableBatch(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    if (options.appendsCommitTime() || batch.countChanges(buckets) < batch.countChanges()) {
+    if (options.appendsCommitTime()) {
       return null;
     }
     EncodedBatch selected = batch.selectStoredColumns(columns);
-    return selected != null && selected.isReadableAs(options.encoding())
-        ? new SendableBatch(selected, stored.memory(), batch.getRowMask())
-        : null;
+    if (selected == null || !selected.isReadableAs(options.encoding())) {
+      return null;
+    }
+    int changeCount = batch.countChanges(buckets);
+    long otherCount = (long) batch.countChanges() - changeCount;
+    boolean isWasteful =
+        otherCount > changeCount
+            && otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES;
+    return isWasteful || (otherCount > 0 && !options.files().acceptsMasks())
+        ? null
+        : new SendableBatch(selected, stored.memory(), batch.getRowMask(buckets));
   }
 
   private BatchConverter createConverter(ChangelogBatch batch) {
@@ -281,7 +303,7 @@ final class ChangeSender {
       fields.add("\"first_bucket\":" + stored.fileFirstBucket());
     }
     if (stored.endsSnapshot() && unsentChanges == null) {
-      fields.add("\"end_of_snapshot\":" + stored.snapshotId());
+      fields.add(formatMarker(stored.snapshotId()));
     }
     if (rowMask != null) {
       fields.add(

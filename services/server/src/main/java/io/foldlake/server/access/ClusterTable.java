@@ -298,6 +298,11 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
+  public int getRoutingVersion() {
+    return channel.getHints().computeRoutingVersion(channel.getBucketOwners());
+  }
+
+  @Override
   public void compactTable() {
     runMaintenance(CommitterProtocol.MaintenanceTask.COMPACT);
   }

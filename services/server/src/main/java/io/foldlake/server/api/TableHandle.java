@@ -184,6 +184,9 @@ public interface TableHandle {
   /** Returns the hints that came with {@link #getBucketOwners}. */
   RoutingHints getRoutingHints();
 
+  /** Returns a hash of the known owners and relays. Does not block. */
+  int getRoutingVersion();
+
   /** Merges what each bucket holds at the time of the call into one run. */
   void compactTable();
 

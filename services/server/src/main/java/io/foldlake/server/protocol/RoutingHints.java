@@ -17,4 +17,9 @@ public record RoutingHints(List<String> commitGateways, Map<String, Relay> relay
    * takesLookups}.
    */
   public record Relay(String nodeId, int readerPercent, boolean takesLookups) {}
+
+  /** Returns a hash of {@code bucketOwners} and the relays, which is equal on all nodes. */
+  public int computeRoutingVersion(List<String> bucketOwners) {
+    return 31 * bucketOwners.hashCode() + relays.hashCode();
+  }
 }

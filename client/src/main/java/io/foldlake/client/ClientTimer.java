@@ -1,0 +1,56 @@
+package io.foldlake.client;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs the periodic checks of all clients in the process on one thread, since waking a thread costs
+ * more than a check. The thread ends with the last client. Thread-safe.
+ */
+final class ClientTimer {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final Set<Runnable> CHECKS = ConcurrentHashMap.newKeySet();
+  private static boolean isRunning;
+
+  private ClientTimer() {}
+
+  /** {@code check} must not block. */
+  static synchronized void addCheck(Runnable check) {
+    CHECKS.add(check);
+    if (!isRunning) {
+      Thread thread = new Thread(ClientTimer::runChecks, "foldlake-client-timer");
+      thread.setDaemon(true);
+      thread.start();
+      isRunning = true;
+    }
+  }
+
+  /** A run of {@code check} that has begun can end later. */
+  static void removeCheck(Runnable check) {
+    CHECKS.remove(check);
+  }
+
+  private static synchronized boolean shouldContinue() {
+    isRunning = !CHECKS.isEmpty();
+    return isRunning;
+  }
+
+  private static void runChecks() {
+    while (shouldContinue()) {
+      LockSupport.parkNanos(INTERVAL_NANOS);
+      for (Runnable check : CHECKS) {
+        try {
+          check.run();
+        } catch (RuntimeException | Error e) {
+          // The other clients still need their checks. That of a closed client is expected to fail.
+          if (CHECKS.contains(check)) {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+          }
+        }
+      }
+    }
+  }
+}
