@@ -337,7 +337,7 @@ final class CommitSequencer {
     }
   }
 
-  /** Applies the backpressure timeout to all commits except {@code exemptCommit}. */
+  /** Applies the backpressure timeout to all commits except {@code exemptCommits}. */
   void delayCommits(List<PendingCommit> exemptCommits, String reason) {
     long nowNanos = scheduler.getNanoTime();
     pendingCommits.addAll(queue.takeArrivals(nowNanos));
