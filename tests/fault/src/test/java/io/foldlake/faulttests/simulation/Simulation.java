@@ -100,7 +100,7 @@ final class Simulation {
         Duration.ofMillis(chooseValue(700, 3000)),
         Duration.ofMillis(seed % 4 == 1 ? 100 : 30_000),
         // Simulated rounds are short, so they rarely overlap at the default interval.
-        seed > 40 && seed % 3 == 2 ? Duration.ZERO : ServerSettings.GROUP_INTERVAL,
+        seed % 3 == 2 ? Duration.ZERO : ServerSettings.GROUP_INTERVAL,
         Duration.ofMillis(chooseValue(0, 0, 0, 300)));
   }
 
