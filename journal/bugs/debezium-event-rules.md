@@ -41,6 +41,24 @@ The first version accepted these inputs, and was silently wrong for one of their
 
 An empty table's snapshot has no event, so it is a limit of the contract.
 
+## Replays that end early, and halves in different imports
+
+Removing `SeenEvents` was a regression: an input that ended inside a replay left earlier values and exited with 0. A log position cannot tell a repeated event from a late one.
+
+| Option | Result |
+|---|---|
+| Skip every event before the position | Loses the late events of other partitions |
+| Refuse every input that ends before the position | Refuses most inputs from several partitions |
+| Search the table's changelog for the event's row | A commit merges a key's changes, so absence proves nothing |
+| Chosen: `ReplayTracker` holds hashes of this import's events, and the position has that of the last new event | Exact within an import. An older event is applied, and refused at the end of the input only if it changed a row and the replay has not completed |
+
+Once an older event is applied, the remembered ones must be applied again too, since it can have undone them.
+The last row of a repeated snapshot first became "the last event", after which no replay of the following events could complete. It now must change its row.
+A late event that an import reads alone is the same input as the start of a replay, so two tests that expected exit code 0 for it now expect the error and the right rows.
+
+For a key change across imports, the position has two column masks in place of the halves. A late half that fits the opposite mask is refused, unless a replay in log order completes.
+A long base64 decimal is now refused as a possible default too. Doubles and long binary values are not: that would refuse every update of such a column in events without schemas.
+
 ## Cost
 
 One node and the import shared three cores of a busy machine. Times include the start-up.

@@ -1,9 +1,11 @@
 package io.foldlake.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.options.DebeziumOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Redeliveries inside transactions, inputs that end in a redelivery, and late removals. */
 class DebeziumRedeliveryTest extends DebeziumEventTest {
@@ -42,9 +43,6 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "skipped events can be late ones",
-      withExceptions = FoldlakeException.class)
   void acceptsAnInputThatEndsInsideARedelivery() throws IOException {
     Table table = createTable("partly_redelivered");
     DebeziumSource source = createSwappedRows();
@@ -56,9 +54,6 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a partial replay is refused, or leaves earlier values",
-      withExceptions = {FoldlakeException.class, AssertionError.class})
   void equalsTheSourceWhereverARedeliveryEnds() throws IOException {
     assertRowsAfterPartialRedeliveries(3);
     assertRowsAfterPartialRedeliveries(1);
@@ -77,6 +72,123 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
       importEvents(table, input);
       assertRows(table, source);
     }
+  }
+
+  /** Events of another connector have only a time. */
+  @ParameterizedTest
+  @CsvSource({"postgresql,true", "postgresql,false", "mysql,true", "mysql,false"})
+  void refusesAReplayThatEndsAtEarlierValues(String connector, boolean isOneInput)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1, 2, 3);
+    source.updateRow(1, true, false);
+    source.deleteRow(2);
+    source.updateRow(3, true, false);
+    if (connector.equals("mysql")) {
+      source.events.replaceAll(
+          event -> event.replace("postgresql", connector).replace("sequence", "file"));
+    }
+    Table table = createTable("earlier_" + connector + isOneInput);
+    importEvents(table, source.events.subList(0, 1));
+    List<String> input = new ArrayList<>(source.listEventsFrom(1));
+    if (!isOneInput) {
+      importEvents(table, input);
+      input.clear();
+    }
+    input.add(source.events.getFirst());
+
+    for (int next = 1; next < source.events.size(); next++) {
+      assertThatThrownBy(() -> importEvents(table, input))
+          .hasMessageContainingAll("continue with its next event", "--reapply-events");
+      input.clear();
+      input.add(source.events.get(next));
+    }
+    importEvents(table, input);
+    assertRows(table, source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void equalsTheSourceOrRefusesAReplayOfAnEarlierImport(int seed) throws IOException {
+    Table table = createTable("earlier_import" + seed);
+    Random random = new Random(seed);
+    DebeziumSource source = new DebeziumSource(seed % 2 == 1);
+    int refusedCount = 0;
+    while (source.events.size() < 40) {
+      int newIndex = source.events.size();
+      source.runRandomStatement(random);
+      int start = random.nextInt(source.events.size());
+      int end = random.nextInt(start, source.events.size());
+      List<String> input = new ArrayList<>(source.listEventsFrom(newIndex));
+      if (random.nextBoolean()) {
+        importEvents(table, input);
+        input.clear();
+      }
+      input.addAll(source.events.subList(start, end));
+      try {
+        importEvents(table, input);
+      } catch (FoldlakeException e) {
+        assertThat(e)
+            .hasMessageFindingMatch("continue with (its|the) next event|--ambiguous-nulls");
+        refusedCount++;
+        importEvents(table, source.listEventsFrom(end));
+      }
+      assertRows(table, source);
+    }
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void acceptsLateEventsBetweenRepeatedOnes() throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(1, 2);
+    source.updateRow(1, true, false);
+    source.updateRow(2, true, false);
+    Table table = createTable("late_and_repeated");
+    importEvents(table, selectEvents(source, "130120"));
+    assertRows(table, source);
+  }
+
+  private static List<String> selectEvents(DebeziumSource source, String indexes) {
+    return indexes.chars().mapToObj(digit -> source.events.get(digit - '0')).toList();
+  }
+
+  /**
+   * Events 1 and 2 are the halves, and 3 to 5 are inserts. The last two cases repeat the first
+   * import's last event, after that import has read events out of log order.
+   */
+  @ParameterizedTest
+  @CsvSource({"13,2", "13,24", "23,1", "23,14", "2,1", "1435,25", "2435,15"})
+  void refusesAKeyChangeWhoseHalvesAreInDifferentImports(String firstIndexes, String secondIndexes)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRow(1, "a", "[1.5]");
+    source.changeKeys(id -> id + 1);
+    for (int id = 7; id <= 9; id++) {
+      source.insertRow(id, "a", "[1]");
+    }
+    source.events.replaceAll(event -> event.replace(DebeziumOptions.DEFAULT_PLACEHOLDER, "a"));
+    Table table = createTable("halves" + firstIndexes + "_" + secondIndexes);
+    importEvents(table, selectEvents(source, "0" + firstIndexes));
+
+    assertThatThrownBy(() -> importEvents(table, selectEvents(source, secondIndexes)))
+        .hasMessageContainingAll("line=1 column=weights", "REPLICA IDENTITY FULL");
+
+    int snapshotIndex = source.events.size();
+    source.takeSnapshot();
+    importEvents(table, source.listEventsFrom(snapshotIndex));
+    assertRows(table, source);
+  }
+
+  @Test
+  void acceptsAReplayOfDeletedArraysAndInsertedNulls() throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRow(1, "a", "[1.5]");
+    source.insertRows(2);
+    source.deleteRow(1);
+    source.deleteRow(2);
+    source.insertRows(3);
+    assertImports("deleted_arrays", source);
   }
 
   @Test

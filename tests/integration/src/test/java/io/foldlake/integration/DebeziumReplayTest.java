@@ -41,11 +41,14 @@ class DebeziumReplayTest extends DebeziumEventTest {
       int end = random.nextInt(start, source.events.size());
       try {
         importEvents(table, source.events.subList(start, end));
+        assertRows(table, source);
       } catch (FoldlakeException e) {
-        // The input ends before the event that replaces an unavailable value, or before a barrier.
+        // The input ends before the event that replaces an unavailable value, or at earlier values.
         assertThat(e)
             .hasMessageFindingMatch(
-                seed % 2 == 1 ? "--ambiguous-nulls|ends inside" : "an unchanged TOAST value");
+                seed % 2 == 1
+                    ? "--ambiguous-nulls|ends inside"
+                    : "an unchanged TOAST value|ends inside");
       }
       importEvents(
           table, source.listEventsFrom(random.nextBoolean() ? end : random.nextInt(end + 1)));
@@ -258,7 +261,7 @@ class DebeziumReplayTest extends DebeziumEventTest {
     source.updateRow(1, false, true);
     source.insertRows(2);
     source.events.addFirst(source.events.removeLast());
-    assertImports("partitions", source);
+    assertImportsLateEvents("partitions", source, 1);
   }
 
   @Test
@@ -281,7 +284,29 @@ class DebeziumReplayTest extends DebeziumEventTest {
     source.resetLsn();
     source.deleteRow(1);
     source.events.replaceAll(event -> event.replaceFirst("\"ts_ms\":\\d+", "\"ts_ms\":1"));
-    assertImports("open_transaction", source);
+    assertImportsLateEvents("open_transaction", source, 2);
+  }
+
+  /**
+   * The events from {@code lateIndex} precede an earlier one in the log. A later import applies
+   * them too, but cannot tell them from the start of a replay.
+   */
+  private void assertImportsLateEvents(String name, DebeziumSource source, int lateIndex)
+      throws IOException {
+    Table whole = createTable(name);
+    for (int start = -1; start < source.events.size(); start++) {
+      importEvents(whole, source.listEventsFrom(Math.max(start, 0)));
+      assertRows(whole, source);
+    }
+    Table table = createTable(name + "_interrupted");
+    importEvents(table, source.events.subList(0, lateIndex));
+    for (String event : source.listEventsFrom(lateIndex)) {
+      assertThatThrownBy(() -> importEvents(table, List.of(event)))
+          .hasMessageContainingAll("line=1 precedes", "--reapply-events");
+    }
+    assertRows(table, source);
+    runImport(table, source.listEventsFrom(lateIndex), "--reapply-events");
+    assertRows(table, source);
   }
 
   /** Each position skips the events through LSN 110, and includes no later one. */

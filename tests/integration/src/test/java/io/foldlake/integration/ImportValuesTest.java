@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -295,6 +296,53 @@ class ImportValuesTest extends RunningClusterTest {
               importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null")))
           .hasMessageContainingAll("line=2 column=value", "--ambiguous-nulls");
     }
+  }
+
+  /** The long decimals have 37 digits, in base64 or as text. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          long_default | PRECISE | 'AMCXznvJBxWzS58QAAAAAQ==' | 'AYEvnPeSDitmlz4gAAAAAQ==' | true
+          same_decimal | PRECISE | 'AMCXznvJBxWzS58QAAAAAQ==' | 'AMCXznvJBxWzS58QAAAAAQ==' | false
+          decimal_text | STRING | '1000000000000000000000000000000000001' | '2000000000000000000000000000000000001' | false
+          scaled_default | | {'scale':1,'value':'AMCXznvJBxWzS58QAAAAAQ=='} | {'scale':2,'value':'AMCXznvJBxWzS58QAAAAAQ=='} | true
+          bits_default | | 'VVVVVVVVVVVVVVVVVVVVVVVVVVVVVVVV' | 'BQ==' | true
+          ordinary_text | | 'a remark of more than 24 bytes' | 'sent' | false
+          """)
+  void refusesADefaultWithoutASchemaUnlessTheIdentityIsFull(
+      String table,
+      DebeziumOptions.@Nullable DecimalMode mode,
+      String stored,
+      String value,
+      boolean isRefused)
+      throws IOException {
+    createTable(table, mode == null ? ArrowType.Utf8.INSTANCE : new ArrowType.Decimal(38, 0, 128));
+    var options = new DebeziumOptions(List.of(), mode);
+    String event = "{'op':'%s','source':{'connector':'postgresql','lsn':1},'before':%s,'after':%s}";
+    String oldRow = "{'id':1,'value':%s}".formatted(stored);
+    String newRow = "{'id':1,'value':%s}".formatted(value);
+    importLines(table, options, event.formatted("r", null, oldRow));
+    List<String> storedValues = readColumn(table, "value");
+
+    if (isRefused) {
+      assertThatThrownBy(() -> importLines(table, options, event.formatted("u", null, newRow)))
+          .hasMessageContainingAll("line=1 column=value", "REPLICA IDENTITY FULL");
+      assertThat(readColumn(table, "value")).isEqualTo(storedValues);
+    } else {
+      importLines(table, options, event.formatted("u", null, newRow));
+    }
+    importLines(
+        table,
+        options,
+        event.formatted("u", oldRow, newRow),
+        event.formatted("u", newRow, oldRow),
+        event.formatted("d", oldRow, null),
+        event.formatted("c", null, oldRow.replace("'id':1", "'id':2")));
+    assertThat(readColumn(table, "id")).containsExactly("2");
+    assertThat(readColumn(table, "value")).isEqualTo(storedValues);
   }
 
   @Test

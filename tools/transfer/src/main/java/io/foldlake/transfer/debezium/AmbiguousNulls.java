@@ -50,24 +50,43 @@ final class AmbiguousNulls {
   }
 
   /**
-   * Returns whether {@code value}, of an event without a schema, is a short number or bit string,
-   * as a default is. Debezium reads the default of no other type that lacks a placeholder.
+   * Returns whether {@code value}, of an event without a schema, is a base64 decimal, or a short
+   * number or bit string, as a default is. Debezium reads the default of no other type that lacks a
+   * placeholder.
    */
   static boolean canBeDefault(JsonNode value, ArrowType type) {
     return switch (type) {
       case ArrowType.FloatingPoint _ -> !isRoundedDouble(value.asText());
-      case ArrowType.Decimal _, ArrowType.Binary _ when value.isValueNode() ->
-          value.asText().length() < MIN_DECIMAL_BASE64_LENGTH;
-      default ->
-          value.has("scale") && value.path("value").asText().length() < MIN_DECIMAL_BASE64_LENGTH;
+      case ArrowType.Decimal _ when value.isValueNode() ->
+          isShort(value) || !DECIMAL.matcher(value.asText()).matches();
+      case ArrowType.Binary _ when value.isValueNode() -> isShort(value);
+      case ArrowType.Utf8 _ when value.isTextual() -> isShort(value) && isBase64(value.asText());
+      default -> value.has("scale");
     };
   }
 
-  /** Returns whether {@code stored} can be a TOAST value for which a default is sent. */
-  static boolean canBecomeDefault(String stored, ArrowType type) {
+  private static boolean isShort(JsonNode value) {
+    return value.asText().length() < MIN_DECIMAL_BASE64_LENGTH;
+  }
+
+  /** Returns whether two texts are the same value, which decimals are at any scale. */
+  static boolean isSameValue(String stored, @Nullable String value) {
+    return stored.equals(value)
+        || (value != null
+            && isLongDecimal(stored)
+            && DECIMAL.matcher(value).matches()
+            && new BigDecimal(stored).compareTo(new BigDecimal(value)) == 0);
+  }
+
+  /**
+   * Returns whether {@code stored} can be a TOAST value for which {@code value} is sent as a
+   * default.
+   */
+  static boolean canBecomeDefault(String stored, JsonNode value, ArrowType type) {
     return switch (type) {
       case ArrowType.FloatingPoint _ -> isRoundedDouble(stored);
       case ArrowType.Binary _ -> stored.length() > MAX_INLINE_BIT_COUNT / 6;
+      case ArrowType.Utf8 _ when value.isTextual() -> isLongBase64(stored);
       default -> isLongDecimal(stored);
     };
   }
@@ -129,8 +148,11 @@ final class AmbiguousNulls {
 
   private static boolean isLongBase64(String text) {
     return text.length() >= MIN_BASE64_LENGTH
-        && text.length() % 4 == 0
-        && BASE64.matcher(text).matches()
+        && isBase64(text)
         && !HEXADECIMAL.matcher(text).matches();
+  }
+
+  private static boolean isBase64(String text) {
+    return text.length() % 4 == 0 && BASE64.matcher(text).matches();
   }
 }

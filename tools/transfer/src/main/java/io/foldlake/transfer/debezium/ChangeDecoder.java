@@ -132,12 +132,29 @@ final class ChangeDecoder {
       int index = findColumnIndex(field, change.event().lineNumber());
       String stored = oldRow == null ? null : oldRow[index];
       if (stored != null
-          && !stored.equals(change.values()[index])
+          && !AmbiguousNulls.isSameValue(stored, findValue(change, field, index))
           && canStandForValue(change, field, stored, columns.get(index).getType())) {
         ambiguousColumns.set(index);
       }
     }
     return ambiguousColumns;
+  }
+
+  /**
+   * The before-image of a delete has the stored decimal under the full identity, and else can have
+   * a default.
+   */
+  private @Nullable String findValue(DebeziumChange change, String field, int index) {
+    JsonNode value = getImage(change).path(field);
+    boolean isDecimal =
+        value.has("scale") || columns.get(index).getType() instanceof ArrowType.Decimal;
+    return change.isDelete() && isDecimal && !change.event().fields().containsKey(field)
+        ? decodeValue(change.event(), Map.entry(field, value), index)
+        : change.values()[index];
+  }
+
+  private static JsonNode getImage(DebeziumChange change) {
+    return change.isDelete() ? change.event().before() : change.event().after();
   }
 
   private boolean canStandForValue(
@@ -148,15 +165,26 @@ final class ChangeDecoder {
       return false;
     }
     return hasValueWithoutSchema(change, field)
-        ? AmbiguousNulls.canBecomeDefault(stored, type)
+        ? AmbiguousNulls.canBecomeDefault(stored, getImage(change).path(field), type)
         : isFloatingPoint
             || AmbiguousNulls.canLackPlaceholder(stored, change.event().fields().get(field), type);
   }
 
+  /** Returns the floating-point columns for which the change has a value, but no schema. */
+  BitSet findFloatingPointValues(DebeziumChange change) {
+    BitSet selectedColumns = new BitSet();
+    for (String field : change.absentFields()) {
+      int index = findColumnIndex(field, change.event().lineNumber());
+      selectedColumns.set(
+          index,
+          columns.get(index).getType() instanceof ArrowType.FloatingPoint
+              && hasValueWithoutSchema(change, field));
+    }
+    return selectedColumns;
+  }
+
   private static boolean hasValueWithoutSchema(DebeziumChange change, String field) {
-    DebeziumEvent event = change.event();
-    return !event.fields().containsKey(field)
-        && (change.isDelete() ? event.before() : event.after()).hasNonNull(field);
+    return !change.event().fields().containsKey(field) && getImage(change).hasNonNull(field);
   }
 
   /**

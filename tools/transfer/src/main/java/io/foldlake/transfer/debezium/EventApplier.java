@@ -7,10 +7,12 @@ import io.foldlake.transfer.commit.ImportCommits;
 import io.foldlake.transfer.debezium.DebeziumChange.Kind;
 import io.foldlake.transfer.debezium.DuplicateKeys.Target;
 import io.foldlake.transfer.debezium.ImportPosition.ReplayBarrier;
+import io.foldlake.transfer.debezium.ReplayTracker.Arrival;
 import io.foldlake.transfer.debezium.UnconfirmedValues.Cause;
 import io.foldlake.transfer.options.DebeziumOptions;
 import io.foldlake.transfer.value.ValueParser;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +40,8 @@ public final class EventApplier {
   private final TargetTable target;
   private final ChangeWriter writer;
   private final EventOrder order;
+  private final ReplayTracker replays;
+  private final UnmatchedHalves unmatchedHalves;
   private final SnapshotTracker snapshots;
   private final UnconfirmedValues unconfirmedValues;
   private final UnavailableValues unavailableValues;
@@ -72,6 +76,7 @@ public final class EventApplier {
   private @Nullable Delete lastDelete;
 
   private @Nullable DebeziumEvent lastEvent;
+  private long lastLineNumber;
   private long skippedEventCount;
 
   /**
@@ -92,6 +97,8 @@ public final class EventApplier {
     writer = new ChangeWriter(table, target, sourceTable, options, allocator, commits);
     ImportPosition start = writer.getStartPosition();
     order = new EventOrder(start, options.reappliesEvents());
+    replays = new ReplayTracker(order, start.resolveHistory(), options.reappliesEvents());
+    unmatchedHalves = new UnmatchedHalves(decoder, start.resolveHistory());
     snapshots = new SnapshotTracker(table, options, order, writer, start.snapshot());
     unconfirmedValues = new UnconfirmedValues(decoder);
     unavailableValues =
@@ -154,6 +161,8 @@ public final class EventApplier {
     }
     order.checkSkippedEvents();
     unconfirmedValues.checkValues();
+    unmatchedHalves.checkHalves();
+    replays.checkInputEnd(lastLineNumber);
   }
 
   /** Returns sentences for the user about skipped events and an unfinished snapshot. */
@@ -176,16 +185,22 @@ public final class EventApplier {
       for (int index = 0; index < decoded.size(); index++) {
         DebeziumEvent event = events.get(index);
         EventPosition position = order.findPosition(event);
-        if (order.trySkipEvent(event, position, snapshots.getBarrier())) {
+        lastLineNumber = event.lineNumber();
+        Delivery delivery = order.classifyEvent(event, position);
+        Arrival arrival = replays.classifyEvent(event, position, delivery, decoded.get(index));
+        if (order.trySkipEvent(event, position, snapshots.getBarrier(), arrival.isSeen())) {
+          replays.addSkippedEvent(arrival);
           countSkippedEvent(event);
           continue;
         }
-        Delivery delivery = order.classifyEvent(event, position);
+        if (arrival.kind() == ReplayTracker.Kind.REDUNDANT) {
+          continue;
+        }
         if (snapshots.detectEnd(event, delivery)) {
           finishSnapshot(event);
           lookUpRows(decoded.subList(index, decoded.size()));
         }
-        applyEvent(event, position, delivery, decoded.get(index));
+        applyEvent(event, position, delivery, arrival, decoded.get(index));
         if (event.isLastReadOfSnapshot() && snapshots.isComplete()) {
           finishSnapshot(event);
           lookUpRows(decoded.subList(index + 1, decoded.size()));
@@ -250,7 +265,9 @@ public final class EventApplier {
           || (next.kind() == Kind.INSERT
               && next.event().source().path("lsn").equals(change.event().source().path("lsn")));
     }
-    return !change.unavailableColumns().isEmpty() || !change.absentFields().isEmpty();
+    return !change.unavailableColumns().isEmpty()
+        || !change.absentFields().isEmpty()
+        || replays.needsStoredRow(change.event());
   }
 
   private void finishSnapshot(DebeziumEvent event) {
@@ -260,14 +277,28 @@ public final class EventApplier {
 
   private ImportPosition buildPosition() {
     return order.buildPosition(
-        ambiguousColumnMask, lackedDeletedRow, duplicateKeys.encodeRows(), snapshots.getState());
+        ambiguousColumnMask,
+        lackedDeletedRow,
+        duplicateKeys.encodeRows(),
+        snapshots.getState(),
+        replays.buildHistory(unmatchedHalves.getDeleteMask(), unmatchedHalves.getInsertMask()));
   }
 
   private void applyEvent(
       DebeziumEvent event,
       @Nullable EventPosition position,
       Delivery delivery,
+      Arrival arrival,
       List<DebeziumChange> changes) {
+    boolean isFirst = arrival.kind() == ReplayTracker.Kind.FIRST;
+    boolean endsReplay = !isFirst && replays.isLastEvent(arrival, position);
+    if (isFirst && event.isFirstSnapshotRead()) {
+      unmatchedHalves.clearHalves();
+    } else if (isFirst) {
+      unmatchedHalves.checkHalves();
+    } else if (endsReplay && !replays.hasLateEvents()) {
+      unmatchedHalves.acceptHalves();
+    }
     snapshots.addEvent(event, delivery);
     boolean canBeRepeated = !delivery.isFirstDelivery() || order.isAtLastInsert(event, position);
     if (event.operation() != 'r') {
@@ -286,11 +317,14 @@ public final class EventApplier {
     }
     lastEvent = event;
     if (event.operation() == 't') {
+      replays.addAppliedEvent(event, position, delivery, arrival, () -> true);
       truncateTable(event, delivery);
       return;
     }
     List<DebeziumChange> applied = new ArrayList<>(changes.size());
+    @Nullable String[] storedRow = null;
     for (DebeziumChange change : changes) {
+      storedRow = rowsByKey.get(change.key());
       if (change.kind() == Kind.INSERT || change.kind() == Kind.READ) {
         checkNewRow(change, isAtRecordedDelete);
       }
@@ -298,12 +332,49 @@ public final class EventApplier {
         displaceStoredRow(change, delivery, isAtRecordedDelete || followsDelete(change));
       }
       DebeziumChange resolved = resolveChange(change, delivery, canBeRepeated);
+      if (event.operation() != 'u') {
+        addHalf(change, storedRow, !isFirst && !arrival.isSeen() && !endsReplay);
+      }
       if (resolved != null) {
         applied.add(resolved);
         rowsByKey.compute(change.key(), (_, _) -> resolved.isDelete() ? null : resolved.values());
       }
     }
+    @Nullable String[] previousRow = storedRow;
+    replays.addAppliedEvent(
+        event,
+        position,
+        delivery,
+        arrival,
+        () ->
+            applied.size() > 1
+                || applied.stream().anyMatch(change -> changesRow(change, previousRow)));
     writer.addEvent(event, applied, buildPosition());
+  }
+
+  /** A late insert finds no row, whereas a repeated one can. */
+  private void addHalf(
+      DebeziumChange change, @Nullable String @Nullable [] storedRow, boolean canBeLate) {
+    if (change.kind() == Kind.INSERT) {
+      unmatchedHalves.addHalf(
+          change,
+          unavailableValues.computeAbsentColumnMask(change),
+          canBeLate && storedRow == null);
+    } else if (change.isDelete() && lastDelete != null) {
+      unmatchedHalves.addHalf(change, lastDelete.ambiguousColumnMask(), canBeLate);
+    }
+    if (replays.hasLateEvents()) {
+      unmatchedHalves.checkHalves();
+    }
+  }
+
+  /** Returns true also if {@code storedRow} is null because it was not looked up. */
+  private boolean changesRow(DebeziumChange change, @Nullable String @Nullable [] storedRow) {
+    if (change.isDelete() || storedRow == null) {
+      return !change.isDelete() || storedRow != null || !lookedUpKeys.contains(change.key());
+    }
+    return !Arrays.equals(storedRow, change.values())
+        && target.hashRow(change, storedRow) != target.hashRow(change, change.values());
   }
 
   private void displaceStoredRow(DebeziumChange insert, Delivery delivery, boolean isKeyChange) {

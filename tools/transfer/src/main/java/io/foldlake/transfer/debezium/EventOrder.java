@@ -95,31 +95,35 @@ final class EventOrder {
   /**
    * Returns whether an event is before the table's barrier or {@code snapshotBarrier}. Throws
    * INVALID_ARGUMENT if it is not, and the events that were skipped before it can be late ones.
+   * {@code isSeen} says that this import has read the event before, so that it is not late.
    */
   boolean trySkipEvent(
       DebeziumEvent event,
       @Nullable EventPosition position,
-      @Nullable LogProgress snapshotBarrier) {
+      @Nullable LogProgress snapshotBarrier,
+      boolean isSeen) {
     if (position == null || reappliesEvents) {
       return false;
     }
     if (barrier != null && barrier.progress().canIncludeEvent(position, event.operation())) {
       if (!barrier.isSuperseded()) {
-        recordSkippedEvent(event, position, barrier.progress());
+        recordSkippedEvent(event, position, barrier.progress(), isSeen);
       }
       return true;
     }
     if (snapshotBarrier != null && snapshotBarrier.canIncludeEvent(position, event.operation())) {
-      recordSkippedEvent(event, position, snapshotBarrier);
+      recordSkippedEvent(event, position, snapshotBarrier, isSeen);
       return true;
     }
     checkSkippedEvents();
     return false;
   }
 
-  private void recordSkippedEvent(DebeziumEvent event, EventPosition position, LogProgress end) {
-    if (firstSkippedLineNumber == 0) {
+  private void recordSkippedEvent(
+      DebeziumEvent event, EventPosition position, LogProgress end, boolean isSeen) {
+    if (firstSkippedLineNumber == 0 && !isSeen) {
       firstSkippedLineNumber = event.lineNumber();
+      hasReachedBarrier = false;
     }
     hasReachedBarrier |=
         event.operation() == 'r'
@@ -144,7 +148,8 @@ final class EventOrder {
       long ambiguousColumnMask,
       boolean lackedDeletedRow,
       @Nullable List<Long> displacedRows,
-      SnapshotTracker.@Nullable State snapshot) {
+      SnapshotTracker.@Nullable State snapshot,
+      ImportPosition.History history) {
     return new ImportPosition(
         ImportPosition.VERSION,
         databaseHash,
@@ -154,6 +159,7 @@ final class EventOrder {
         lackedDeletedRow,
         displacedRows,
         barrier,
-        snapshot);
+        snapshot,
+        history);
   }
 }

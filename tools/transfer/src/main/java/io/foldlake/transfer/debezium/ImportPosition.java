@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.FoldlakeException;
@@ -26,10 +27,11 @@ record ImportPosition(
     boolean lackedDeletedRow,
     @Nullable List<Long> displacedRows,
     @Nullable ReplayBarrier barrier,
-    SnapshotTracker.@Nullable State snapshot) {
+    SnapshotTracker.@Nullable State snapshot,
+    @Nullable History history) {
   static final int VERSION = 3;
   static final ImportPosition START =
-      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, false, List.of(), null, null);
+      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, false, List.of(), null, null, null);
 
   /**
    * The events that a replay must skip, since the later ones would not undo their effect.
@@ -37,6 +39,19 @@ record ImportPosition(
    * @param isSuperseded whether a snapshot has replaced their effect, also that of late events
    */
   record ReplayBarrier(LogProgress progress, boolean isSuperseded) {}
+
+  /** See {@link ReplayTracker} and {@link UnmatchedHalves}. An array fits the position's limit. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record History(
+      long lastEventHash,
+      boolean isInReplay,
+      boolean hasLateEvents,
+      long deleteMask,
+      long insertMask) {}
+
+  History resolveHistory() {
+    return history != null ? history : new History(0, false, false, 0, 0);
+  }
 
   /** Reads every version. Throws INVALID_ARGUMENT. */
   static ImportPosition parsePosition(String text) {
@@ -81,6 +96,7 @@ record ImportPosition(
         false,
         List.of(),
         json.path("hasMovedValues").asBoolean() ? new ReplayBarrier(progress, false) : null,
+        null,
         null);
   }
 

@@ -73,6 +73,14 @@ final class UnavailableValues {
     return computeMask(decoder.findAmbiguousColumns(delete, oldRow));
   }
 
+  /** Returns a mask of the columns that an insert can lack if it is half of a key change. */
+  long computeAbsentColumnMask(DebeziumChange insert) {
+    BitSet columns = selectAbsentColumns(insert, -1);
+    // Nearly every floating-point value of an event without a schema can be a default.
+    columns.andNot(decoder.findFloatingPointValues(insert));
+    return computeMask(columns);
+  }
+
   private static long computeMask(BitSet columns) {
     return columns.stream()
         .mapToLong(UnavailableValues::getColumnBit)

@@ -24,7 +24,9 @@ class ImportPositionTest {
             Collections.nCopies(2 * DuplicateKeys.MAX_ENCODED_ROW_COUNT, Long.MIN_VALUE),
             new ReplayBarrier(progress, false),
             new SnapshotTracker.State(
-                Integer.MIN_VALUE, SnapshotTracker.Stage.NO_FIRST_ROW, Long.MAX_VALUE, progress));
+                Integer.MIN_VALUE, SnapshotTracker.Stage.NO_FIRST_ROW, Long.MAX_VALUE, progress),
+            new ImportPosition.History(
+                Long.MIN_VALUE, false, false, Long.MIN_VALUE, Long.MIN_VALUE));
     assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
     assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
   }
