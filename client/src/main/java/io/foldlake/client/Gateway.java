@@ -41,6 +41,13 @@ final class Gateway {
    */
   private static final long LIVE_NODE_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /**
+   * The silence before a health check if only changelog streams wait. It is the latest start that
+   * delays no failover: the checks of hundreds of subtasks make the next snapshot later still. See
+   * journal/parallel-readers.md.
+   */
+  private static final long STREAM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   /** Replaces a connection that is probably dead. */
   private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -59,7 +66,7 @@ final class Gateway {
   private final LinkProbe probe;
   private long connectionTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
   private @Nullable ManagedChannel channel;
-  private @Nullable GatewayCall healthCheck;
+  private volatile @Nullable GatewayCall healthCheck;
   private long healthCheckNanos = System.nanoTime();
   private boolean isClosed;
   private volatile long lastResponseNanos = System.nanoTime();
@@ -152,7 +159,10 @@ final class Gateway {
     long nowNanos = System.nanoTime();
     long checkAgeNanos = nowNanos - healthCheckNanos;
     long silenceNanos = getSilenceNanos(nowNanos);
-    boolean isAlive = nodeId != null && liveness.isAlive(nodeId, nowNanos - silenceNanos);
+    boolean hasOverdueRequest = hasOverdueRequest(nowNanos);
+    // Streams ask for a report late, so its absence is a sign of overload, and not of a failure.
+    boolean isAlive =
+        nodeId != null && liveness.isAlive(nodeId, nowNanos - silenceNanos, !hasOverdueRequest);
     if (healthCheck != null) {
       long checkSilenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
       long probeSilenceNanos = probe.getSilenceNanos(nowNanos);
@@ -185,13 +195,39 @@ final class Gateway {
     } else if (checkAgeNanos > SILENCE_NANOS
         && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
             || silenceNanos
-                > (probe.canHaveQueuedData()
-                    ? SILENCE_NANOS
-                    : isAlive
-                        ? LIVE_NODE_SILENCE_NANOS
-                        : nodeId == null ? SILENCE_NANOS : 2 * SILENCE_NANOS))) {
+                > (hasOverdueRequest
+                    ? getRequestSilenceNanos(nodeId, isAlive)
+                    : STREAM_SILENCE_NANOS))) {
       startHealthCheck();
     }
+  }
+
+  /** Returns the silence of a request after which a health check starts. */
+  private long getRequestSilenceNanos(@Nullable String nodeId, boolean isAlive) {
+    if (probe.canHaveQueuedData() || nodeId == null) {
+      return SILENCE_NANOS;
+    }
+    return isAlive ? LIVE_NODE_SILENCE_NANOS : 2 * SILENCE_NANOS;
+  }
+
+  /** Returns whether a call that expects a prompt reply has waited for {@link #SILENCE_NANOS}. */
+  private synchronized boolean hasOverdueRequest(long nowNanos) {
+    for (GatewayCall call : calls) {
+      if (!call.canBeIdle()
+          && !call.equals(healthCheck)
+          && call.getSilenceNanos(nowNanos) > SILENCE_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether another gateway should be asked if this one's node has failed. */
+  synchronized boolean needsLivenessReport(long nowNanos) {
+    return !isUnresponsive
+        && getSilenceNanos(nowNanos) > SILENCE_NANOS
+        && (hasOverdueRequest(nowNanos)
+            || (healthCheck != null && nowNanos - healthCheckNanos > SILENCE_NANOS / 2));
   }
 
   /** Returns how long a call has waited without any answer from this gateway. */
@@ -205,10 +241,12 @@ final class Gateway {
 
   /** Returns false if the gateway is healthy and not silent, so that no detector would act. */
   boolean needsCheck(long nowNanos) {
-    return getHealth() != Health.HEALTHY
-        || isCheckingHealth()
-        || (nowNanos - lastResponseNanos > SILENCE_NANOS
-            && getSilenceNanos(nowNanos) > SILENCE_NANOS);
+    if (getHealth() != Health.HEALTHY || isCheckingHealth()) {
+      return true;
+    }
+    return nowNanos - lastResponseNanos > SILENCE_NANOS
+        && !calls.isEmpty()
+        && (getSilenceNanos(nowNanos) > STREAM_SILENCE_NANOS || hasOverdueRequest(nowNanos));
   }
 
   /** Returns whether the current connection has delivered an answer. */
@@ -216,7 +254,7 @@ final class Gateway {
     return hasResponded && getHealth() == Health.HEALTHY;
   }
 
-  synchronized boolean isCheckingHealth() {
+  boolean isCheckingHealth() {
     return healthCheck != null;
   }
 

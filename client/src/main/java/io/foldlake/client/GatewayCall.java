@@ -25,6 +25,7 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
   private boolean isCancelled;
   private volatile boolean wasConnected;
   private volatile boolean isWaiting = true;
+  private volatile boolean canBeIdle;
   private volatile long lastActivityNanos = System.nanoTime();
 
   GatewayCall(Gateway gateway, ClientCall<byte[], byte[]> call, Listener listener) {
@@ -77,6 +78,15 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
       lastActivityNanos = System.nanoTime();
     }
     isWaiting = isNowWaiting;
+  }
+
+  /** Declares that the call waits for commits, so that its silence is no sign of a failure. */
+  void allowIdleness() {
+    canBeIdle = true;
+  }
+
+  boolean canBeIdle() {
+    return canBeIdle;
   }
 
   long getSilenceNanos(long nowNanos) {

@@ -109,6 +109,11 @@ final class GatewayPool implements AutoCloseable {
         .orElse(null);
   }
 
+  /** Returns whether other gateways can report on the node of {@code gateway}. */
+  boolean hasNodeId(Gateway gateway) {
+    return nodeIdsByEndpoint.containsKey(gateway.getEndpoint());
+  }
+
   /** Returns whether discovery has found more than one gateway. */
   boolean hasSeveralNodes() {
     return endpointsByNodeId.size() > 1;
@@ -177,10 +182,7 @@ final class GatewayPool implements AutoCloseable {
   private void requestLivenessReport() {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextReportNanos >= 0
-        && gateways.stream()
-            .anyMatch(gateway ->
-                gateway.getHealth() != Gateway.Health.UNRESPONSIVE
-                    && gateway.getSilenceNanos(nowNanos) > Gateway.SILENCE_NANOS)) {
+        && gateways.stream().anyMatch(gateway -> gateway.needsLivenessReport(nowNanos))) {
       nextReportNanos = nowNanos + Gateway.SILENCE_NANOS;
       List<Gateway> candidates = new ArrayList<>(gateways);
       Collections.shuffle(candidates);

@@ -19,11 +19,12 @@ final class LivenessReports {
   }
 
   /**
-   * Returns whether the latest report is from after {@code sinceNanos}, and finds the node alive.
+   * Returns whether the latest report finds the node alive, or {@code defaultValue} if there is
+   * none from after {@code sinceNanos}.
    */
-  synchronized boolean isAlive(String nodeId, long sinceNanos) {
-    return latest != null
-        && latest.requestNanos - sinceNanos > 0
-        && !latest.suspectedNodeIds.contains(nodeId);
+  synchronized boolean isAlive(String nodeId, long sinceNanos, boolean defaultValue) {
+    return (latest != null && latest.requestNanos - sinceNanos > 0)
+        ? !latest.suspectedNodeIds.contains(nodeId)
+        : defaultValue;
   }
 }

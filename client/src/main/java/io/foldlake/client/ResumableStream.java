@@ -104,6 +104,9 @@ final class ResumableStream implements AutoCloseable {
               }
             });
     call = attempt;
+    if (canBeIdle && pool.hasNodeId(gateway)) {
+      attempt.allowIdleness();
+    }
     attempt.requestMessages(1);
     attempt.sendMessage(
         Flight.Ticket.newBuilder()
