@@ -116,6 +116,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [DuckDB in a child process](sql-process.md)
 - [SQL on the owners, and a budget for each query](sql-pushdown.md)
 - [An allow-list of DuckDB's optimizer rules and join algorithms](sql-optimizer-allow-list.md)
+- [Admitting short queries beside long ones](sql-admission.md)
 - [Values through the Flight SQL JDBC driver](sql-values.md)
 - [A JDBC driver of our own](jdbc-driver.md)
 

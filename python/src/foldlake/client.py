@@ -87,6 +87,14 @@ class Client:
         row = convert_parameters(parameters)
         return self._pool.run_request(lambda connection: execute_statement(connection, sql, row))
 
+    def list_queries(self) -> list[dict[str, Any]]:
+        """Return the cluster's unfinished SQL queries of this token's name; for an administrator, all."""
+        return list(self._pool.run_action("list_queries", {})["queries"])
+
+    def cancel_query(self, query_id: str) -> bool:
+        """Cancel a query on any gateway. Return False if `list_queries` lacks it."""
+        return bool(self._pool.run_action("cancel_query", {"query_id": query_id})["cancelled"])
+
     def close(self) -> None:
         self._pool.close()
 

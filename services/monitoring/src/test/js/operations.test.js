@@ -93,6 +93,21 @@ async function serveThirtyTables(page) {
   return report;
 }
 
+test("lists a running query as text until it is cancelled", async () => {
+  const statement = "SELECT '<b>text</b>', sum(range) FROM range(1000000000000000)";
+  const rejection = assert.rejects(cluster.runCommand("sql", statement), /was cancelled/);
+  await checkPage("queries", async (page) => {
+    await waitForText(page, "#queries", statement);
+    await cluster.runCommand("sql", "SELECT 1");
+    const output = await cluster.runCommand("query", "list");
+    const [queryId] = JSON.stringify(output).match(/[0-9a-f]{16}/);
+    await waitForText(page, "#queries", queryId);
+    await cluster.runCommand("query", "cancel", queryId);
+    await page.locator("#queries").waitFor({ state: "hidden" });
+  });
+  await rejection;
+});
+
 test("lists the table with the most runs first, however small", () =>
   checkPage("most-runs", async (page) => {
     const { tables } = await serveThirtyTables(page);

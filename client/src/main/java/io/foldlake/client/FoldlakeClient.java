@@ -212,6 +212,21 @@ public final class FoldlakeClient implements AutoCloseable {
         IssuedToken.class);
   }
 
+  /**
+   * Returns the cluster's unfinished SQL queries of this token's name; for an administrator, all.
+   */
+  public List<QuerySummary> listQueries() {
+    return Json.convertList(
+        runAction("list_queries", Json.encodeObject()).required("queries"), QuerySummary.class);
+  }
+
+  /** Returns false if {@link #listQueries} lacks the query, as after an earlier attempt. */
+  public boolean cancelQuery(String queryId) {
+    return runAction("cancel_query", Json.encodeObject("query_id", queryId))
+        .required("cancelled")
+        .asBoolean();
+  }
+
   public List<TokenDescription> listTokens() {
     return Json.convertList(
         runAction("list_tokens", Json.encodeObject()).required("tokens"), TokenDescription.class);

@@ -233,6 +233,10 @@ public final class FlightGateway implements AutoCloseable {
     return server.getPort();
   }
 
+  public SqlEngine getSqlEngine() {
+    return sqlEngine;
+  }
+
   public Map<String, Long> getCounters() {
     Map<String, Long> values = new TreeMap<>(context.counters().getValues());
     values.putAll(sqlEngine.getCounters());

@@ -11,6 +11,7 @@ import io.foldlake.gateway.actions.AlterAction;
 import io.foldlake.gateway.actions.ClusterActions;
 import io.foldlake.gateway.actions.LocateAction;
 import io.foldlake.gateway.actions.PinActions;
+import io.foldlake.gateway.actions.QueryActions;
 import io.foldlake.gateway.actions.TableActions;
 import io.foldlake.gateway.actions.TableCreator;
 import io.foldlake.gateway.actions.TableRename;
@@ -89,6 +90,7 @@ final class FlightRouter {
     actions.put("rename_table", request -> TableRename.renameTable(context, request));
     actions.put("locate_buckets", request -> LocateAction.locateBuckets(context, request));
     new ClusterActions(context).registerActions(actions);
+    new QueryActions(sql::getClusterQueries).registerActions(actions);
     new TokenActions(context.admission().findTokens()).registerActions(actions);
     addMethod(
         FlightServiceGrpc.getHandshakeMethod(),

@@ -44,6 +44,8 @@ final class OperationRights {
           entry("list_tables", VALID_TOKEN),
           entry("query", VALID_TOKEN),
           entry("describe_query", VALID_TOKEN),
+          entry("list_queries", VALID_TOKEN),
+          entry("cancel_query", VALID_TOKEN),
           entry("get_schema", TABLE_MONITOR),
           entry("describe_table", TABLE_MONITOR),
           entry("locate_buckets", TABLE_MONITOR),

@@ -14,6 +14,7 @@ import java.net.URLDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,9 +38,15 @@ public final class ConsoleHandler extends ReadOnlyHandler {
 
   private final ClusterInspector inspector;
   private final Predicate<String> isTableVisible;
+  private final Supplier<Object> listQueries;
 
-  /** {@code isTableVisible} is called with table names, on the thread of the request. */
-  public ConsoleHandler(ClusterInspector inspector, Predicate<String> isTableVisible) {
+  /**
+   * {@code isTableVisible}, which takes a table name, and {@code listQueries} are called on the
+   * thread of the request.
+   */
+  public ConsoleHandler(
+      ClusterInspector inspector, Predicate<String> isTableVisible, Supplier<Object> listQueries) {
+    this.listQueries = listQueries;
     this.inspector = inspector;
     this.isTableVisible = isTableVisible;
   }
@@ -54,6 +61,7 @@ public final class ConsoleHandler extends ReadOnlyHandler {
         ClusterReport report = getVisibleReport();
         yield encodeJson(Map.of("cluster", report, "problems", Diagnosis.findProblems(report)));
       }
+      case "/console/api/queries" -> encodeJson(listQueries.get());
       case "/console/api/table" -> encodeJson(inspector.readTableDetail(getTableName(uri)));
       default -> readAsset(uri.getRawPath());
     };

@@ -10,6 +10,7 @@ import io.foldlake.coordinator.CoordinatorServer;
 import io.foldlake.coordinator.VersionCheck;
 import io.foldlake.gateway.FlightGateway;
 import io.foldlake.gateway.GatewaySecurity;
+import io.foldlake.gateway.actions.QueryActions;
 import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.monitoring.WaitRecorder;
 import io.foldlake.recovery.CatalogChecker;
@@ -35,6 +36,8 @@ import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.sql.ProcessMemory;
+import io.foldlake.sql.QueryDirectory;
+import io.foldlake.sql.SqlEngine;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.RemoteObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
@@ -50,6 +53,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -270,7 +274,9 @@ public final class Node implements AutoCloseable {
               new HeapGovernor(heap, context.scheduler(), tableServer::resizeCaches));
         };
     if (hasRole(NodeRole.GATEWAY)) {
-      monitoring.startConsole(tableServer, context.store(), config);
+      var clusterQueries = new CompletableFuture<QueryDirectory>();
+      monitoring.startConsole(
+          tableServer, context.store(), config, new QueryActions(clusterQueries::join));
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());
       FlightGateway gateway =
           addComponent(
@@ -289,6 +295,11 @@ public final class Node implements AutoCloseable {
                           config.memoryLimitBytes())),
                   statistics,
                   security));
+      SqlEngine sqlEngine = gateway.getSqlEngine();
+      sqlEngine.joinCluster(
+          statistics.getLocalNodeId(),
+          new ClusterQueries(context.transport(), context.membership(), sqlEngine));
+      clusterQueries.complete(sqlEngine.getClusterQueries());
       statistics.addCounters(gateway::getCounters);
       statistics.addLatencies(gateway::getLatencies);
       http.addLazyHandler(

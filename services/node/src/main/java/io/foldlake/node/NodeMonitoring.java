@@ -1,6 +1,7 @@
 package io.foldlake.node;
 
 import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.gateway.actions.QueryActions;
 import io.foldlake.monitoring.ActivityCollector;
 import io.foldlake.monitoring.ClusterInspector;
 import io.foldlake.monitoring.ConsoleHandler;
@@ -42,7 +43,8 @@ final class NodeMonitoring implements AutoCloseable {
   }
 
   /** Adds the views of the whole cluster, which a gateway serves. */
-  void startConsole(TableServer tableServer, ObjectStore store, NodeConfig config) {
+  void startConsole(
+      TableServer tableServer, ObjectStore store, NodeConfig config, QueryActions queries) {
     var inspector =
         new ClusterInspector(
             scheduler,
@@ -55,7 +57,7 @@ final class NodeMonitoring implements AutoCloseable {
     statistics.setDiagnosisSource(() -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
     http.addLazyHandler(
         ConsoleHandler.PATH_PREFIXES,
-        () -> new ConsoleHandler(inspector, NodeMonitoring::isTableVisible));
+        () -> new ConsoleHandler(inspector, NodeMonitoring::isTableVisible, queries::listQueries));
   }
 
   /** Returns whether the caller of the current request may see the table. */

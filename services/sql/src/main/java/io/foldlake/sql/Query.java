@@ -2,9 +2,11 @@ package io.foldlake.sql;
 
 import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Scheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +29,13 @@ final class Query {
 
   private static final AtomicLong LAST_ID = new AtomicLong();
 
-  private final long queryId = LAST_ID.incrementAndGet();
+  private static final int MAX_LISTED_STATEMENT_LENGTH = 2000;
+
+  private final String publicId;
+  private final QueryDirectory directory;
+  private final QueryCaller caller;
+  private final long arrivalNanos;
+  private final AtomicLong inputRowCount = new AtomicLong();
   private final Scheduler scheduler;
   private final QueryCatalog catalog;
   private final String sql;
@@ -41,6 +49,11 @@ final class Query {
   private final SentBatches sentBatches = new SentBatches();
   private final Semaphore readAheadPermits;
   private volatile @Nullable Long stallStartNanos;
+  private volatile @Nullable Long executionStartNanos;
+
+  /** Differs for each execution, so that a late interrupt cannot truncate the next one. */
+  private volatile long queryId = LAST_ID.incrementAndGet();
+
   private boolean hasSentSchema;
   private Schema resultSchema = new Schema(List.of());
 
@@ -51,6 +64,8 @@ final class Query {
   Query(
       Scheduler scheduler,
       QueryCatalog catalog,
+      QueryDirectory directory,
+      QueryCaller caller,
       String sql,
       @Nullable List<QueryParameter> parameters,
       @Nullable ResultSink sink,
@@ -59,6 +74,10 @@ final class Query {
     readAheadPermits = new Semaphore(threadCount + 1);
     this.scheduler = scheduler;
     this.catalog = catalog;
+    this.directory = directory;
+    this.caller = caller;
+    publicId = HexFormat.of().toHexDigits(scheduler.generateRandomLong());
+    arrivalNanos = scheduler.getNanoTime();
     this.sql = sql;
     this.parameters = parameters;
     this.sink = sink;
@@ -66,6 +85,44 @@ final class Query {
 
   long getQueryId() {
     return queryId;
+  }
+
+  String getPublicId() {
+    return publicId;
+  }
+
+  String getTokenName() {
+    return caller.tokenName();
+  }
+
+  void recordInputRows(long rowCount) {
+    inputRowCount.addAndGet(rowCount);
+    catalog.getCounters().inputRows.add(rowCount);
+  }
+
+  QueryStatus createStatus(String nodeId, boolean isQueued) {
+    int[] codePoints = sql.codePoints().limit(MAX_LISTED_STATEMENT_LENGTH).toArray();
+    return new QueryStatus(
+        publicId,
+        nodeId,
+        getTokenName(),
+        isQueued ? "queued" : "running",
+        getElapsedDuration().toMillis(),
+        inputRowCount.get(),
+        new String(codePoints, 0, codePoints.length));
+  }
+
+  Duration getElapsedDuration() {
+    return getDurationSince(arrivalNanos);
+  }
+
+  /** Excludes the time for which the execution has waited for the SQL process to start. */
+  Duration getExecutionDuration() {
+    return getDurationSince(executionStartNanos);
+  }
+
+  private Duration getDurationSince(@Nullable Long startNanos) {
+    return Duration.ofNanos(startNanos == null ? 0 : scheduler.getNanoTime() - startNanos);
   }
 
   /** Completing this future from outside stops the query. */
@@ -85,8 +142,7 @@ final class Query {
 
   /** Returns for how long the query has been waiting for its client to read a batch. */
   Duration getStallDuration() {
-    Long startNanos = stallStartNanos;
-    return Duration.ofNanos(startNanos == null ? 0 : scheduler.getNanoTime() - startNanos);
+    return getDurationSince(stallStartNanos);
   }
 
   /** Returns whether DuckDB has ignored interrupts for too long without waiting for the node. */
@@ -97,7 +153,12 @@ final class Query {
 
   /** Starts the query and passes on its result. Returns its last message, also after a failure. */
   ProcessMessage exchangeMessages(
-      ProcessConnection connection, long maxResidentBytes, long maxSpillBytes) {
+      ProcessConnection connection,
+      TrialExecution trial,
+      long maxResidentBytes,
+      long maxSpillBytes) {
+    executionStartNanos = scheduler.getNanoTime();
+    trial.discardBatches();
     connection.sendMessage(
         new ProcessMessage.Execute(
             queryId, sql, parameters, sink == null, maxResidentBytes, maxSpillBytes));
@@ -110,7 +171,7 @@ final class Query {
         }
         try {
           checkNotFailed();
-          forwardResult(message, body);
+          forwardResult(message, body, trial);
         } catch (RuntimeException e) {
           outcome.completeExceptionally(e);
         }
@@ -118,7 +179,7 @@ final class Query {
     }
   }
 
-  private void forwardResult(ProcessMessage message, NativeBuffer body) {
+  private void forwardResult(ProcessMessage message, NativeBuffer body, TrialExecution trial) {
     if (message instanceof ProcessMessage.ResultSchema(ProcessMessage.Bytes schema)) {
       resultSchema =
           new Schema(
@@ -131,19 +192,24 @@ final class Query {
       }
     } else if (message instanceof ProcessMessage.ResultBatch(ProcessMessage.Bytes header)
         && sink != null) {
-      // A small result, such as that of a key lookup, does not wait for a prepare.
-      if (!sentBatches.isEmpty()) {
-        scheduler.getCommitGate().awaitTurn();
-      }
-      if (!sentBatches.addBatch(header.viewBytes(), body.viewBytes())) {
-        return;
-      }
-      CompletableFuture<?> readiness = sink.sendBatch(header.viewBytes(), body.viewBytes());
-      if (!readiness.isDone()) {
-        stallStartNanos = scheduler.getNanoTime();
-        CompletableFuture.anyOf(readiness, outcome).join();
-        stallStartNanos = null;
-      }
+      trial.addBatch(header.viewBytes(), body.viewBytes(), this::sendBatch);
+    }
+  }
+
+  private void sendBatch(ByteBuffer header, ByteBuffer body) {
+    checkNotFailed();
+    // A small result, such as that of a key lookup, does not wait for a prepare.
+    if (!sentBatches.isEmpty()) {
+      scheduler.getCommitGate().awaitTurn();
+    }
+    if (!sentBatches.addBatch(header.duplicate(), body.duplicate())) {
+      return;
+    }
+    CompletableFuture<?> readiness = Objects.requireNonNull(sink).sendBatch(header, body);
+    if (!readiness.isDone()) {
+      stallStartNanos = scheduler.getNanoTime();
+      CompletableFuture.anyOf(readiness, outcome).join();
+      stallStartNanos = null;
     }
   }
 
@@ -164,6 +230,9 @@ final class Query {
   void resetExecution() {
     closeScans();
     sentBatches.beginExecution();
+    queryId = LAST_ID.incrementAndGet();
+    executionStartNanos = null;
+    inputRowCount.set(0);
   }
 
   private void closeScans() {
@@ -183,10 +252,17 @@ final class Query {
     catalog.close();
   }
 
-  QueryDescription convertOutcome(ProcessMessage lastMessage) {
+  /** Throws CancellationException for a preempted execution, whose result can be incomplete. */
+  QueryDescription convertOutcome(ProcessMessage lastMessage, TrialExecution trial) {
+    if (lastMessage instanceof ProcessMessage.Failure
+        ? trial.isPreempted()
+        : !trial.confirmExecution()) {
+      throw new CancellationException("the execution was preempted");
+    }
     if (lastMessage instanceof ProcessMessage.Failure failure) {
       throw failure.createException();
     }
+    trial.flushBatches(this::sendBatch);
     sentBatches.checkReproduced();
     return new QueryDescription(
         resultSchema, ((ProcessMessage.Completion) lastMessage).parameterUses());
@@ -235,7 +311,10 @@ final class Query {
       arguments.add(text == null || type.equals(SqlTypes.STRING) ? text : Long.valueOf(text));
     }
     // Planning is sequential, so no other source is added meanwhile.
-    RowSource source = catalog.createSource(bind.function(), arguments, sink == null);
+    RowSource source =
+        bind.function() == TableFunction.QUERIES
+            ? SystemTable.listQueries(() -> directory.listQueries(caller))
+            : catalog.createSource(bind.function(), arguments, sink == null);
     sources.add(source);
     return new ProcessMessage.Source(
         sources.size() - 1, source.getColumns(), source.estimateRowCount(), source.isOrdered());

@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
@@ -14,17 +15,21 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the SQL of docs/using/sql.md on one node. The first query starts a {@link SqlProcess}.
  * Thread-safe.
  */
-public final class SqlEngine implements AutoCloseable {
+public final class SqlEngine implements QueryDirectory, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlEngine.class);
+  private static final Duration SLOW_QUERY_DURATION = Duration.ofSeconds(10);
+
   /** A query that has waited this long displaces one whose client has not read for as long. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -36,7 +41,12 @@ public final class SqlEngine implements AutoCloseable {
   private final MemoryRetries retries;
   private final SqlCounters counters = new SqlCounters();
   private final Set<Query> unfinishedQueries = ConcurrentHashMap.newKeySet();
-  private final ThreadPoolExecutor threads;
+  private final QueryAdmission admission;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("foldlake-sql-", 0).daemon().factory());
+  private volatile String nodeId = "";
+  private volatile QueryDirectory clusterQueries = this;
   private volatile @Nullable SqlProcess process;
 
   public SqlEngine(ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
@@ -44,23 +54,52 @@ public final class SqlEngine implements AutoCloseable {
     this.scheduler = scheduler;
     this.limits = limits;
     this.retries = new MemoryRetries(scheduler, this::displaceStalledQuery);
-    this.threads =
-        new ThreadPoolExecutor(
-            limits.maxRunningCount(),
-            limits.maxRunningCount(),
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(limits.maxQueuedCount()),
-            Thread.ofPlatform().name("foldlake-sql-", 0).daemon().factory());
-    threads.allowCoreThreadTimeOut(true);
+    this.admission = new QueryAdmission(scheduler, limits, this::startExecution);
     // A node that was killed leaves its spill files.
     SqlProcess.deleteFiles(limits.spillDirectory(), _ -> true);
   }
 
+  /** Extends {@link #getClusterQueries} and {@code queries()} from this node to its cluster. */
+  public void joinCluster(String localNodeId, QueryDirectory directory) {
+    nodeId = localNodeId;
+    clusterQueries = directory;
+  }
+
+  public QueryDirectory getClusterQueries() {
+    return clusterQueries;
+  }
+
+  @Override
+  public List<QueryStatus> listQueries(QueryCaller caller) {
+    return unfinishedQueries.stream()
+        .filter(caller::canManage)
+        .map(query -> query.createStatus(nodeId, admission.isQueued(query)))
+        .sorted(Comparator.comparingLong(QueryStatus::elapsedMillis).reversed())
+        .toList();
+  }
+
+  @Override
+  public boolean cancelQuery(QueryCaller caller, String queryId) {
+    // Clients retry the other codes with which a valid query can end.
+    return unfinishedQueries.stream()
+        .filter(query -> caller.canManage(query) && query.getPublicId().equals(queryId))
+        .anyMatch(query ->
+            query
+                .getOutcome()
+                .completeExceptionally(
+                    FoldlakeException.limitExceeded(
+                        "query_id=%s was cancelled by token_name='%s'",
+                        queryId, caller.tokenName())));
+  }
+
   /** Sends the result of a statement to {@code sink}. Cancelling the future stops the query. */
   public CompletableFuture<QueryDescription> executeQuery(
-      TableCatalog tables, String sql, List<QueryParameter> parameters, ResultSink sink) {
-    return startQuery(tables, sql, parameters, sink);
+      TableCatalog tables,
+      QueryCaller caller,
+      String sql,
+      List<QueryParameter> parameters,
+      ResultSink sink) {
+    return startQuery(tables, caller, sql, parameters, sink);
   }
 
   /**
@@ -68,8 +107,11 @@ public final class SqlEngine implements AutoCloseable {
    * types.
    */
   public CompletableFuture<QueryDescription> describeQuery(
-      TableCatalog tables, String sql, @Nullable List<QueryParameter> parameters) {
-    return startQuery(tables, sql, parameters, null);
+      TableCatalog tables,
+      QueryCaller caller,
+      String sql,
+      @Nullable List<QueryParameter> parameters) {
+    return startQuery(tables, caller, sql, parameters, null);
   }
 
   public Map<String, Long> getCounters() {
@@ -84,6 +126,7 @@ public final class SqlEngine implements AutoCloseable {
 
   private CompletableFuture<QueryDescription> startQuery(
       TableCatalog tables,
+      QueryCaller caller,
       String sql,
       @Nullable List<QueryParameter> parameters,
       @Nullable ResultSink sink) {
@@ -96,22 +139,15 @@ public final class SqlEngine implements AutoCloseable {
         new Query(
             scheduler,
             new QueryCatalog(tables, changelogs, counters),
+            clusterQueries,
+            caller,
             sql,
             parameters,
             sink,
             limits.budget().threadCount());
     CompletableFuture<QueryDescription> outcome = query.getOutcome();
-    Runnable task = () -> runQuery(query);
-    try {
-      threads.execute(task);
-    } catch (RejectedExecutionException e) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE,
-          "this gateway has running_query_count=%d and queued_query_count=%d; retry later"
-              .formatted(limits.maxRunningCount(), limits.maxQueuedCount()),
-          e);
-    }
     unfinishedQueries.add(query);
+    admission.addQuery(query);
     Runnable cancelTimeout =
         scheduler.schedule(
             limits.timeout(),
@@ -120,23 +156,40 @@ public final class SqlEngine implements AutoCloseable {
                     FoldlakeException.limitExceeded(
                         "the query did not finish within timeout_ms=%d",
                         limits.timeout().toMillis())));
-    Runnable cancelStallCheck = scheduler.schedule(STALL_TIMEOUT, () -> checkQueuedTask(task));
+    Runnable cancelStallCheck = scheduler.schedule(STALL_TIMEOUT, () -> checkQueuedQuery(query));
     var _ =
         outcome.whenComplete((_, failure) -> {
           cancelStallCheck.run();
           cancelTimeout.run();
           unfinishedQueries.remove(query);
-          if (failure != null) {
-            threads.remove(task);
+          if (admission.removeQueuedQuery(query)) {
+            query.releaseTables();
           }
+          logIfSlow(query, failure == null);
         });
     return outcome;
   }
 
-  private void checkQueuedTask(Runnable task) {
-    if (threads.getQueue().contains(task)) {
+  private void logIfSlow(Query query, boolean isSuccessful) {
+    if (query.getElapsedDuration().compareTo(SLOW_QUERY_DURATION) >= 0) {
+      QueryStatus status = query.createStatus(nodeId, false);
+      LOG.info(
+          "slow query: query_id={} token_name={} elapsed_ms={} input_row_count={} succeeded={} statement={}",
+          status.queryId(),
+          TextNode.valueOf(status.tokenName()),
+          status.elapsedMillis(),
+          status.inputRowCount(),
+          isSuccessful,
+          TextNode.valueOf(status.statement()));
+    }
+  }
+
+  private void checkQueuedQuery(Query query) {
+    if (admission.isQueued(query)) {
       displaceStalledQuery();
-      scheduler.schedule(STALL_CHECK_INTERVAL, () -> checkQueuedTask(task));
+    }
+    if (!query.getOutcome().isDone()) {
+      scheduler.schedule(STALL_CHECK_INTERVAL, () -> checkQueuedQuery(query));
     }
   }
 
@@ -155,20 +208,41 @@ public final class SqlEngine implements AutoCloseable {
                             .formatted(query.getStallDuration().toSeconds()))));
   }
 
-  private void runQuery(Query query) {
+  private void startExecution(Query query, TrialExecution trial) {
+    try {
+      threads.execute(() -> runQuery(query, trial));
+    } catch (RejectedExecutionException _) {
+      // The node is stopping.
+      query.getOutcome().cancel(false);
+    }
+  }
+
+  private void runQuery(Query query, TrialExecution trial) {
     counters.startedQueries.increment();
     try {
-      QueryDescription description;
-      try {
-        description = retries.runQuery(query, () -> getProcess().runQuery(query));
-      } finally {
-        query.releaseTables();
-      }
+      QueryDescription description =
+          retries.runQuery(query, () -> getProcess().runQuery(query, trial));
+      query.releaseTables();
       query.getOutcome().complete(description);
     } catch (Exception | Error e) {
-      query.getOutcome().completeExceptionally(e);
+      if (trial.isPreempted()) {
+        query.resetExecution();
+      } else {
+        failQuery(query, e);
+      }
     } finally {
       counters.finishedQueries.increment();
+      if (admission.finishExecution(query) && trial.isPreempted()) {
+        query.releaseTables();
+      }
+    }
+  }
+
+  private static void failQuery(Query query, Throwable cause) {
+    try {
+      query.releaseTables();
+    } finally {
+      query.getOutcome().completeExceptionally(cause);
     }
   }
 

@@ -154,7 +154,7 @@ final class SqlProcess {
   }
 
   /** Runs a query on the calling thread, until the process has finished with it. */
-  QueryDescription runQuery(Query query) throws InterruptedException {
+  QueryDescription runQuery(Query query, TrialExecution trial) throws InterruptedException {
     ProcessConnection connection;
     while ((connection = idleConnections.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
         == null) {
@@ -163,22 +163,24 @@ final class SqlProcess {
         throw exitError.join();
       }
     }
-    queries.put(query.getQueryId(), query);
-    var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(query));
+    long queryId = query.getQueryId();
+    queries.put(queryId, query);
+    trial.runOnPreemption(() -> scheduler.schedule(Duration.ZERO, () -> interruptQuery(queryId)));
+    var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(queryId));
     try {
       spillSpace.watchQuery(
           query, Objects.requireNonNull(spillDirectoriesByConnection.get(connection)));
       ProcessMessage outcome =
           query.exchangeMessages(
-              connection, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
+              connection, trial, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
       idleConnections.push(connection);
       connection = null;
-      return query.convertOutcome(outcome);
+      return query.convertOutcome(outcome, trial);
     } catch (UncheckedIOException _) {
       process.destroyForcibly();
       throw exitError.join();
     } finally {
-      queries.remove(query.getQueryId());
+      queries.remove(queryId);
       if (connection != null) {
         connection.close();
         stopProcess("a connection to it failed");
@@ -187,22 +189,23 @@ final class SqlProcess {
   }
 
   /** DuckDB forgets an interrupt when it starts a statement, so an interrupt is repeated. */
-  private void interruptQuery(Query query) {
-    if (!queries.containsKey(query.getQueryId())) {
+  private void interruptQuery(long queryId) {
+    Query query = queries.get(queryId);
+    if (query == null) {
       return;
     }
-    if (query.recordInterrupt(POLL_INTERVAL)) {
+    if (query.getOutcome().isDone() && query.recordInterrupt(POLL_INTERVAL)) {
       stopProcess("a cancelled query did not stop");
       return;
     }
     try {
       synchronized (interrupts) {
-        interrupts.writeLong(query.getQueryId());
+        interrupts.writeLong(queryId);
         interrupts.flush();
       }
-      scheduler.schedule(POLL_INTERVAL, () -> interruptQuery(query));
+      scheduler.schedule(POLL_INTERVAL, () -> interruptQuery(queryId));
     } catch (IOException e) {
-      LOG.debug("the SQL process ended before query_id={} was interrupted", query.getQueryId(), e);
+      LOG.debug("the SQL process ended before query_id={} was interrupted", queryId, e);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,17 @@ final class SystemTable<T> implements RowSource {
         .addString("table_id", TableState::tableId)
         .addInteger("snapshot_id", TableState::headSnapshotId)
         .addTime("created_at", steps, TableState::createdAtMillis);
+  }
+
+  static RowSource listQueries(Supplier<List<QueryStatus>> listQueries) {
+    return new SystemTable<QueryStatus>(BATCH_ROW_COUNT, _ -> listQueries.get().stream())
+        .addString("query_id", QueryStatus::queryId)
+        .addString("node", QueryStatus::nodeId)
+        .addString("token_name", QueryStatus::tokenName)
+        .addString("state", QueryStatus::state)
+        .addInteger("elapsed_ms", QueryStatus::elapsedMillis)
+        .addInteger("input_row_count", QueryStatus::inputRowCount)
+        .addString("statement", QueryStatus::statement);
   }
 
   private record TimedSnapshot(long snapshotId, long timestampMillis) {}

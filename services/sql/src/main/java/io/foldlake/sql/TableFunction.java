@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The table functions of docs/using/sql.md. All but {@code tables} first take the name of a table.
+ * The table functions of docs/using/sql.md. All but {@code tables} and {@code queries} first take
+ * the name of a table.
  */
 enum TableFunction {
   READ_TABLE,
@@ -18,6 +19,7 @@ enum TableFunction {
   AT_TAG,
   CHANGES,
   TABLES,
+  QUERIES,
   SNAPSHOTS,
   FILES,
   CONSUMERS,
@@ -40,7 +42,7 @@ enum TableFunction {
 
   List<ColumnType> getParameterTypes() {
     return switch (this) {
-      case TABLES -> List.of();
+      case TABLES, QUERIES -> List.of();
       case READ_TABLE, SNAPSHOTS, FILES, CONSUMERS, TAGS, INFORMATION_SCHEMA -> List.of(STRING);
       case AT_SNAPSHOT -> List.of(STRING, BIGINT);
       case AT_TIME -> List.of(STRING, INSTANT);

@@ -120,7 +120,7 @@ final class TableScan {
           batch = batches.next();
           batchCount++;
           nextRow = 0;
-          query.getCatalog().getCounters().inputRows.add(batch.rowCount());
+          query.recordInputRows(batch.rowCount());
           if (batch.rowCount() == 0 && output.getSizeBytes() > 0) {
             break;
           }

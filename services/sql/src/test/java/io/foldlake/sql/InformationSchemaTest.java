@@ -65,7 +65,7 @@ class InformationSchemaTest {
       String sql =
           "SELECT table_name || '.' || column_name FROM information_schema.columns WHERE "
               + condition;
-      Futures.join(engine.executeQuery(createCatalog(), sql, List.of(), sink));
+      Futures.join(engine.executeQuery(createCatalog(), QueryCaller.ROOT, sql, List.of(), sink));
       return sink.values;
     }
   }

@@ -43,7 +43,7 @@ class LongColumnNameTest {
 
   private static CollectingSink runQuery(SqlEngine engine, String sql) {
     var sink = new CollectingSink();
-    Futures.join(engine.executeQuery(null, sql, List.of(), sink));
+    Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(), sink));
     return sink;
   }
 }

@@ -67,7 +67,7 @@ class SqlEngineTest {
 
   private static List<String> runQuery(SqlEngine engine, String sql, QueryParameter... parameters) {
     var sink = new CollectingSink();
-    Futures.join(engine.executeQuery(null, sql, List.of(parameters), sink));
+    Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(parameters), sink));
     return sink.values;
   }
 
@@ -138,7 +138,8 @@ class SqlEngineTest {
           .hasMessageContaining("parameter_count=1");
       assertThat(
               Futures.join(
-                      engine.describeQuery(null, "SELECT ? FROM range(9) WHERE range = ?", null))
+                      engine.describeQuery(
+                          null, QueryCaller.ROOT, "SELECT ? FROM range(9) WHERE range = ?", null))
                   .parameters())
           .hasSize(2);
     }
@@ -168,7 +169,8 @@ class SqlEngineTest {
       var stalledSink = new CollectingSink();
       stalledSink.readiness = new CompletableFuture<>();
       var stalled =
-          engine.executeQuery(null, sql.formatted(1_500_000, 1L << 40), List.of(), stalledSink);
+          engine.executeQuery(
+              null, QueryCaller.ROOT, sql.formatted(1_500_000, 1L << 40), List.of(), stalledSink);
       CompletableFuture.anyOf(stalledSink.firstBatch, stalled).join();
       assertThatThrownBy(() -> runQuery(engine, sql.formatted(20_000_000, 1)))
           .hasMessageStartingWith("LIMIT_EXCEEDED");
@@ -246,7 +248,7 @@ class SqlEngineTest {
               () -> nodeBytes.set(limitBytes + 1),
               () -> listChildProcesses().forEach(ProcessHandle::destroyForcibly))) {
         var sink = new CollectingSink();
-        var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), sink);
+        var running = engine.executeQuery(null, QueryCaller.ROOT, ENDLESS_QUERY, List.of(), sink);
         CompletableFuture.anyOf(sink.schema, running).join();
         fault.run();
         assertThatThrownBy(() -> Futures.join(running))
@@ -262,16 +264,17 @@ class SqlEngineTest {
   void boundsQueueAndCancelsQueries() {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       var runningSink = new CollectingSink();
-      var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), runningSink);
+      var running =
+          engine.executeQuery(null, QueryCaller.ROOT, ENDLESS_QUERY, List.of(), runningSink);
       CompletableFuture.anyOf(runningSink.schema, running).join();
       var queuedSink = new CollectingSink();
-      var queued = engine.executeQuery(null, "SELECT 2", List.of(), queuedSink);
+      var queued = engine.executeQuery(null, QueryCaller.ROOT, "SELECT 2", List.of(), queuedSink);
       assertThatThrownBy(() -> runQuery(engine, "SELECT 3")).hasMessageStartingWith("BACKPRESSURE");
       running.cancel(false);
       queued.join();
       assertThat(queuedSink.values).containsExactly("2");
       assertThat(
-              Futures.join(engine.describeQuery(null, ENDLESS_QUERY, null))
+              Futures.join(engine.describeQuery(null, QueryCaller.ROOT, ENDLESS_QUERY, null))
                   .resultSchema()
                   .getFields())
           .hasSize(1);
@@ -284,7 +287,9 @@ class SqlEngineTest {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
       assertThatThrownBy(() ->
-              Futures.join(engine.executeQuery(null, "FROM range(1000000000000)", List.of(), sink)))
+              Futures.join(
+                  engine.executeQuery(
+                      null, QueryCaller.ROOT, "FROM range(1000000000000)", List.of(), sink)))
           .hasMessageContaining("timeout_ms=2000");
       while (engine.getCounters().get("sql_finished_queries") == 0) {
         Thread.sleep(10);
@@ -448,7 +453,8 @@ class SqlEngineTest {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      var stalled = engine.executeQuery(null, "FROM range(1000000000000)", List.of(), sink);
+      var stalled =
+          engine.executeQuery(null, QueryCaller.ROOT, "FROM range(1000000000000)", List.of(), sink);
       CompletableFuture.anyOf(sink.firstBatch, stalled).join();
       assertThat(runQuery(engine, "SELECT 1")).containsExactly("1");
       assertThatThrownBy(() -> Futures.join(stalled)).hasMessageStartingWith("TEMPORARILY_REFUSED");
@@ -461,7 +467,7 @@ class SqlEngineTest {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      var spilled = engine.executeQuery(null, sql, List.of(), sink);
+      var spilled = engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(), sink);
       CompletableFuture.anyOf(sink.firstBatch, spilled).join();
       unreservedDiskBytes.set(-1);
       assertThatThrownBy(() -> Futures.join(spilled)).hasMessageContaining("reserve");
@@ -496,6 +502,7 @@ class SqlEngineTest {
       CompletableFuture<?> oversized =
           engine.executeQuery(
               null,
+              QueryCaller.ROOT,
               "SELECT max(hash(repeat('x', 900000) || range)) FROM range(2048)",
               List.of(),
               new CollectingSink());
@@ -525,7 +532,7 @@ class SqlEngineTest {
         createEngine(runsAlone ? 1 : 2, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      var running = engine.executeQuery(null, sql, List.of(), sink);
+      var running = engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(), sink);
       CompletableFuture.anyOf(sink.firstBatch, running).join();
       // A query that has run alone has itself caused the exit, and is not repeated.
       if (!runsAlone) {
@@ -575,7 +582,7 @@ class SqlEngineTest {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       for (String sql : List.of(query, "FROM (" + query + ")")) {
         var sink = new CollectingSink();
-        Futures.join(engine.executeQuery(null, sql, List.of(), sink));
+        Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(), sink));
         assertThat(sink.schema.join().getFields()).map(Field::getName).isEqualTo(expectedNames);
       }
       assertThat(runQuery(engine, "DESCRIBE " + query)).isEqualTo(expectedNames);

@@ -36,7 +36,7 @@ final class TestEngine implements AutoCloseable {
 
   List<List<String>> readRows(String sql, QueryParameter... parameters) {
     var sink = new CollectingSink();
-    Futures.join(engine.executeQuery(null, sql, List.of(parameters), sink));
+    Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(parameters), sink));
     return sink.rows;
   }
 

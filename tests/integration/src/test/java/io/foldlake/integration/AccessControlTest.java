@@ -206,6 +206,8 @@ class AccessControlTest {
             "describe_node",
             "diagnose_cluster",
             "list_tables",
+            "list_queries",
+            "cancel_query",
             "absent"));
     listTableOperations("secret").values().forEach(operations::putAll);
     for (String token : Stream.concat(Stream.of((String) null), wrongTokens.stream()).toList()) {

@@ -48,6 +48,7 @@ public final class FoldlakeCommand {
             NodeCommand.class,
             CredentialsCommand.class,
             TokenCommand.class,
+            QueryCommand.class,
             TableCommand.class,
             GetCommand.class,
             ScanCommand.class,

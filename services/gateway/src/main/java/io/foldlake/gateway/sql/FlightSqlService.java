@@ -9,15 +9,19 @@ import io.foldlake.gateway.call.CallListener;
 import io.foldlake.gateway.call.FlightCall;
 import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.gateway.call.PermittedTables;
+import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableService;
+import io.foldlake.sql.QueryCaller;
 import io.foldlake.sql.QueryDescription;
+import io.foldlake.sql.QueryDirectory;
 import io.foldlake.sql.QueryParameter;
 import io.foldlake.sql.SqlEngine;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,6 +53,18 @@ public final class FlightSqlService {
   /** Returns what a query of the current caller can read, system tables included. */
   private TableCatalog getReadableTables() {
     return PermittedTables.forCurrentCaller(tables, Right.READ);
+  }
+
+  /** Describes the caller of the current request, whose token has been checked. */
+  public static QueryCaller getCurrentCaller() {
+    Caller caller = Caller.getCurrent();
+    return new QueryCaller(
+        Objects.requireNonNullElse(caller.findTokenName(), ""),
+        caller.hasClusterRight(Right.ADMIN));
+  }
+
+  public QueryDirectory getClusterQueries() {
+    return engine.getClusterQueries();
   }
 
   public static boolean isSqlCommand(ByteString bytes) {
@@ -106,7 +122,8 @@ public final class FlightSqlService {
     }
     return followQuery(
         call,
-        engine.describeQuery(getReadableTables(), statement.sql(), statement.parameters()),
+        engine.describeQuery(
+            getReadableTables(), getCurrentCaller(), statement.sql(), statement.parameters()),
         () -> {},
         description -> call.sendProtobuf(createReply.apply(description.resultSchema())));
   }
@@ -127,7 +144,11 @@ public final class FlightSqlService {
     return followQuery(
         call,
         engine.executeQuery(
-            getReadableTables(), statement.sql(), statement.getBoundParameters(), sender),
+            getReadableTables(),
+            getCurrentCaller(),
+            statement.sql(),
+            statement.getBoundParameters(),
+            sender),
         sender::signalReadiness,
         _ -> {});
   }
@@ -145,7 +166,7 @@ public final class FlightSqlService {
     String sql = getSql(request.allowFields("sql"));
     return followQuery(
         call,
-        engine.describeQuery(getReadableTables(), sql, null),
+        engine.describeQuery(getReadableTables(), getCurrentCaller(), sql, null),
         () -> {},
         description -> {
           Schema parameters =
@@ -186,7 +207,7 @@ public final class FlightSqlService {
             .getQuery();
     return followQuery(
         call,
-        engine.describeQuery(getReadableTables(), sql, null),
+        engine.describeQuery(getReadableTables(), getCurrentCaller(), sql, null),
         () -> {},
         description -> {
           var statement =

@@ -3,6 +3,7 @@ import { formatTime } from "./format.js";
 import { createNodePanel } from "./nodes.js";
 import { createProblemPanel, renderSummary } from "./overview.js";
 import { createPlots } from "./plots.js";
+import { createQueryPanel } from "./queries.js";
 import { createDetailPanel } from "./table-detail.js";
 import { createConsumerPanel, createTablePanel, sortTables } from "./tables.js";
 import { createUsagePanel } from "./usage.js";
@@ -19,6 +20,7 @@ const getElement = (id) => document.getElementById(id);
 const setProblems = createProblemPanel(getElement("problems"), getElement("verdict"));
 const setTables = createTablePanel(getElement("tables"));
 const setDetail = createDetailPanel(getElement("detail"));
+const setQueries = createQueryPanel(getElement("queries"));
 const clusterViews = [
   createPlots(getElement("plots")),
   createWaitPanel(getElement("waits")),
@@ -133,6 +135,15 @@ async function pollCluster() {
   setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
 }
 
+async function pollQueries() {
+  if (!document.hidden) {
+    // A gateway that does not answer is shown by the poll of the cluster.
+    const reply = await fetchJson("api/queries", MAX_AGE_MILLIS).catch(() => ({ queries: [] }));
+    setQueries(reply.queries);
+  }
+  setTimeout(pollQueries, POLL_INTERVAL_MILLIS);
+}
+
 window.addEventListener("hashchange", async () => {
   if (latestCluster) {
     await showSelectedTable();
@@ -141,3 +152,4 @@ window.addEventListener("hashchange", async () => {
 });
 trackViewState();
 pollCluster();
+pollQueries();

@@ -1,0 +1,22 @@
+# Admitting short queries beside long ones
+
+## Problem
+
+A gateway ran four queries at a time from one FIFO queue. Four long queries made `SELECT 1` wait 26 s, and nobody could list or cancel them.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Classify a query by its plan | Planning needs a slot, and row estimates do not bound a join or an expression |
+| An additional DuckDB instance for short queries | A fifth budget exceeds the node's SQL memory |
+| Suspend a long query | It keeps its memory |
+| **Reserve a quarter of the slots, and preempt a query that proves long there** | Chosen: `QueryAdmission`. It needs no estimate and no memory, and costs up to two discarded executions of a query |
+
+A preempted query can return its rows in another order, so a `TrialExecution` withholds its result until it ends or gets a regular slot.
+An interrupted execution can report completion with a truncated result. Each execution therefore has its own id, so that a late interrupt cannot reach the next one.
+The second trial keeps a short query that a cold JVM or a busy machine has slowed from waiting for a long one.
+
+A function call that DuckDB cannot interrupt blocks the reserved slot until it returns. Killing the process for a preemption would fail the other queries.
