@@ -20,3 +20,13 @@ An interrupted execution can report completion with a truncated result. Each exe
 The second trial keeps a short query that a cold JVM or a busy machine has slowed from waiting for a long one.
 
 A function call that DuckDB cannot interrupt blocks the reserved slot until it returns. Killing the process for a preemption would fail the other queries.
+
+## Measurement
+
+`SELECT 1` from Python beside four endless queries, on one node with `--memory 2g` and three cores of a busy machine, in three alternating runs.
+
+| | FIFO queue | Reserved slot |
+|---|---|---|
+| Median of 20, for each run | No answer until the long queries were cancelled after 5 s | 48, 50 and 27 ms |
+| Slowest | The same | 166, 190 and 79 ms |
+| Idle node, one median of 50 | 17.5 ms | 20.4 ms |
