@@ -96,7 +96,8 @@ async function serveThirtyTables(page) {
 test("lists a running query as text until it is cancelled", async () => {
   const statement = "SELECT '<b>text</b>', sum(range) FROM range(1000000000000000)";
   const rejection = assert.rejects(cluster.runCommand("sql", statement), /was cancelled/);
-  await checkPage("queries", async (page) => {
+  const adminToken = await cluster.createToken("operator", "*", "admin");
+  await runPageCheck("queries", { browser, cluster, token: adminToken }, async (page) => {
     await page.goto("/console/");
     await waitForText(page, "#queries", statement);
     await cluster.runCommand("sql", "SELECT 1");
