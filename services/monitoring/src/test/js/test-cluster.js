@@ -12,6 +12,7 @@ import { promisify } from "node:util";
 const LAUNCHER = fileURLToPath(new URL("../../../../../bin/foldlake", import.meta.url));
 const DIAGNOSIS_SCRIPT = fileURLToPath(new URL("diagnose-report.sh", import.meta.url));
 
+const FIRST_PORT = Number(process.env.FOLDLAKE_TEST_BASE_PORT ?? 19_100);
 const PORTS_PER_NODE = 10;
 const HTTP_PORT_OFFSET = 3;
 
@@ -28,7 +29,7 @@ async function isPortFree(port) {
 
 /** Returns the start of a free range that neither other suites nor outgoing connections use. */
 async function findBasePort(nodeCount) {
-  const basePort = randomInt(19_100, 19_900);
+  const basePort = FIRST_PORT + randomInt(800);
   const results = await Promise.all(
     Array.from({ length: nodeCount * PORTS_PER_NODE }, (_, offset) =>
       isPortFree(basePort + offset),
