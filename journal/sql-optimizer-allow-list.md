@@ -122,7 +122,7 @@ Medians and ranges in ms of three alternating runs (five of the last row), on th
 | `ORDER BY` | Also `DISTINCT ON`, and after a set operation any source expression | Refused from the syntax tree, if the plan has an expanded struct |
 | `~` | The preceding arithmetic operator gets the lowest precedence: `1 + 5 * ~2` is -18 | Refused from the tokens |
 | Null struct | Also `list_where` and `list_zip` | Macros pass each element through `CASE`, only for lists of structs. Slices, `list_concat` and `first` kept the stale fields |
-| NUL | Also `nfc_normalize`, and the collations `NOACCENT` and `NFC` | Macros escape the NUL, and evaluate the argument once. Splitting at the NUL lost an inherited collation. The collations hold their own copy of the function, and remain wrong |
+| NUL | Also `nfc_normalize`, and the collations `NOACCENT` and `NFC` | Macros escape the NUL, and evaluate the argument once. Splitting at the NUL lost an inherited collation. The collations hold their own copy of the function. Refusing them would stop every accent-insensitive search, so `NulGuard` refuses only the sources of a NUL beside them |
 | `ends_with` | Also `prefix` | Refused from the argument types in the plan |
 
 We assumed that the unoptimized plan has every call. The binder folds constant arguments, so it lacks the inner call of `length(strip_accents('...'))`.

@@ -62,6 +62,9 @@ final class ChunkReader implements AutoCloseable {
       copyBytes(content, contentBytes);
       relocateStrings(values, rowCount, content);
     }
+    if (execution.refusesNul()) {
+      NulGuard.checkVector(vector, values, rowCount);
+    }
     for (int index = 0; index < -contentBytes; index++) {
       writeVector(DuckDb.getLong("vector_get_child", vector, index), (int) readLong());
     }

@@ -20,6 +20,7 @@ final class Execution {
   private final ProcessMessage.Execute request;
   private final NodeClient node;
   private final List<Reduction> reductions = new ArrayList<>();
+  private final boolean refusesNul;
   private boolean isUtc;
   private volatile @Nullable Session session;
   private volatile @Nullable Throwable stepFailure;
@@ -28,6 +29,7 @@ final class Execution {
   Execution(ProcessMessage.Execute request, NodeClient node) {
     this.request = request;
     this.node = node;
+    refusesNul = NulGuard.hasNormalizingCollation(request.sql());
   }
 
   /** Returns the execution that the calling thread plans. */
@@ -48,6 +50,10 @@ final class Execution {
 
   boolean isUtc() {
     return isUtc;
+  }
+
+  boolean refusesNul() {
+    return refusesNul;
   }
 
   boolean isSchemaOnly() {
@@ -151,6 +157,9 @@ final class Execution {
                 .map(use -> QueryParameter.createParameter(use.parseType(), null))
                 .toList()
             : TimestampParameters.resolveValues(opened, statement, parameters);
+    if (refusesNul) {
+      NulGuard.checkStatement(opened.splitTokens(zoned.statement()), values);
+    }
     if (!isSchemaOnly()) {
       QueryTime.fixTime(this, opened, statement, values);
     }

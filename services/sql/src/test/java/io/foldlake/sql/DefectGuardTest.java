@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,11 @@ class DefectGuardTest {
           SELECT false %s ((EXISTS (SELECT true WHERE false))) | NOT IN | <> | false
           SELECT ends_with(%s, 'c') | 'ABC' COLLATE NOCASE | lower('ABC') | true
           SELECT suffix('cafe', %s) | 'é' COLLATE NOACCENT | strip_accents('é') | true
+          SELECT %s = concat('e', chr(0), 'b') | concat('é', chr(0), 'b') COLLATE NOACCENT | strip_accents(concat('é', chr(0), 'b')) | true
+          SELECT %s = url_decode('é%%00b') | url_decode('é%00a') COLLATE NOCASE.NFC | nfc_normalize(url_decode('é%00a')) | false
+          SELECT count(DISTINCT %s) FROM (SELECT printf('é%%c%%d', 0, range) AS s FROM range(2)) | s COLLATE nfc | nfc_normalize(s) | 2
+          SELECT count(DISTINCT %s) FROM (SELECT decode(unhex(concat('C3A9003', range))) AS s FROM range(2)) | s COLLATE noaccent | strip_accents(s) | 2
+          SELECT count(DISTINCT %s) FROM (SELECT concat(chr(34), 'é\\u0000', range, chr(34)) ->> '$' AS s FROM range(2)) | s COLLATE noaccent | strip_accents(s) | 2
           SELECT %s FROM range(10) t(x) | quantile(x, 0.25 ORDER BY x DESC) | percentile_disc(0.25) WITHIN GROUP (ORDER BY x DESC) | 7
           SELECT %s FROM range(10) t(x) | quantile_cont(x, 0.25 ORDER BY -x DESC) | percentile_cont(0.25) WITHIN GROUP (ORDER BY x) | 2.25
           SELECT %s FROM range(10) t(x) | quantile_disc(x, 0.25 ORDER BY -x DESC) | percentile_disc(0.25) WITHIN GROUP (ORDER BY x) | 2
@@ -167,6 +173,23 @@ class DefectGuardTest {
           """)
   void acceptsSimilarQueryThatDuckDbGetsRight(String query, String expectedValue) {
     assertThat(engine.readValues(query)).containsExactly(expectedValue);
+  }
+
+  @Test
+  void refusesNormalizingCollationOnlyBesideASourceOfNul() {
+    String query = "SELECT ? COLLATE NOACCENT = format FROM (SELECT 'cafe' AS format)";
+    assertThat(engine.readValues(query, new QueryParameter("VARCHAR", "café")))
+        .containsExactly("true");
+    engine.assertRefused(query, "a parameter", new QueryParameter("VARCHAR", "café\0s"));
+    for (String source :
+        List.of(
+            "('\"é\\u0000\"' ->> '$')",
+            "'[\"é\\u0000\"]'::JSON::VARCHAR[]::VARCHAR",
+            "\"CHR\" /* comment */ (0)",
+            "(0).chr()",
+            "E'é\\x01'")) {
+      engine.assertRefused("SELECT " + source + " COLLATE NFC = 'é'", "can return a NUL");
+    }
   }
 
   @Test

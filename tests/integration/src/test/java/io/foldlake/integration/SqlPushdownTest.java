@@ -1,6 +1,7 @@
 package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.client.ArrowValues;
@@ -28,7 +29,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -417,6 +420,37 @@ class SqlPushdownTest {
             "id = 1 AND id = 17 AND region = 'north'")) {
       compareResults("SELECT id, region FROM $T WHERE " + predicate);
     }
+  }
+
+  @Test
+  void refusesANormalizingCollationOnlyForAStoredNul() throws SQLException {
+    compareResults("SELECT id, bytes FROM $T WHERE größe COLLATE NOACCENT = 'e'");
+    var schema =
+        new Schema(
+            List.of(
+                Field.nullable("id", new ArrowType.Int(32, true)),
+                Field.nullable("name", ArrowType.Utf8.INSTANCE),
+                new Field(
+                    "names",
+                    FieldType.nullable(ArrowType.List.INSTANCE),
+                    List.of(Field.nullable("item", ArrowType.Utf8.INSTANCE)))));
+    List<List<Object>> rows =
+        List.of(
+            List.of(1, "é\0a", List.of("é")),
+            List.of(2, "é with more than twelve bytes\0", List.of("é")),
+            List.of(3, "é", List.of("a", "é\0a")),
+            List.of(4, "é", List.of("é")));
+    try (TableWriter writer = client.createTable("nuls", schema, List.of("id")).openWriter();
+        VectorSchemaRoot batch = ArrowValues.createBatch(schema, rows, client.getAllocator())) {
+      writer.commitRows(batch);
+    }
+    String query = "SELECT id FROM nuls WHERE id = %d AND concat(name, names[-1]) COLLATE NOACCENT = 'ee'";
+    for (int id = 1; id <= 3; id++) {
+      String refusedQuery = query.formatted(id);
+      assertThatThrownBy(() -> digestResult(actual, refusedQuery))
+          .hasStackTraceContaining("a stored string that has a NUL");
+    }
+    assertThat(digestResult(actual, query.formatted(4))).startsWith("1 ");
   }
 
   @Test
