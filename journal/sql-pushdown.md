@@ -80,3 +80,9 @@ machine's memory. With a group for every ten rows, each of the 12 streams sees a
 - With `--memory 768m`, a query has 33 MiB. The group into 1 million customers and the `count(DISTINCT)` of strings still fail there.
 - Nothing here was measured on several machines.
 
+
+## Prefixes and disjunctions
+
+A prefix becomes a range of two existing comparisons, so the owners need no new operator. An `OR` gives an `IN` filter for each column that all its operands compare for equality,
+which turns a list of composite keys into lookups. An `OR` over different columns needs a tree of filters in the scan protocol, which does not exist.
+We expected `now() - INTERVAL 5 SECOND` to need work too, but `QueryTime` already makes it a constant. `SqlPushdownTest` now checks that.

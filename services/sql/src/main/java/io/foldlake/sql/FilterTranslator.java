@@ -8,7 +8,10 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +32,14 @@ final class FilterTranslator {
   private static final int GREATER_OR_EQUAL = 30;
   private static final int IN = 35;
   private static final int BETWEEN = 38;
+  private static final int AND = 50;
   private static final int OR = 51;
   private static final int CONSTANT = 75;
+  private static final int FUNCTION = 141;
   private static final int COLUMN_REFERENCE = 228;
+
+  /** The optimizer rewrites {@code LIKE 'text%'} to the first. */
+  private static final Set<String> PREFIX_FUNCTIONS = Set.of("prefix", "starts_with", "^@");
 
   /** Covers each IN list that can become key lookups or a filter of a reduction. */
   private static final int ALWAYS_READ_CHILD_COUNT = SyntaxTrees.MAX_TOKEN_COUNT / 2;
@@ -99,6 +107,8 @@ final class FilterTranslator {
       case GREATER_OR_EQUAL ->
           translateComparison(predicate, Operator.GREATER_OR_EQUAL, Operator.LESS_OR_EQUAL);
       case BETWEEN -> translateRange(getChildren(predicate));
+      case FUNCTION -> translatePrefix(predicate);
+      case AND -> translateConjunction(getChildren(predicate));
       case OR -> translateDisjunction(getChildren(predicate));
       default -> List.of();
     };
@@ -122,23 +132,72 @@ final class FilterTranslator {
         .toList();
   }
 
-  /** Translates alternative values of one column. */
-  private List<ColumnFilter> translateDisjunction(List<Long> children) {
-    List<ColumnFilter> alternatives = new ArrayList<>();
-    for (long child : children) {
-      List<ColumnFilter> filters = translatePredicate(child);
-      if (filters.isEmpty() || !isEquality(filters.getFirst())) {
-        return List.of();
-      }
-      alternatives.add(filters.getFirst());
-    }
-    if (alternatives.stream().map(ColumnFilter::column).distinct().count() != 1) {
+  /** The strings with a prefix are a range, since both sides order strings by code point. */
+  private List<ColumnFilter> translatePrefix(long call) {
+    if (!PREFIX_FUNCTIONS.contains(getFunctionName(call))) {
       return List.of();
     }
-    Column operands =
-        Columns.concatenateColumns(
-            alternatives.stream().map(ColumnFilter::operands).toArray(Column[]::new));
-    return List.of(new ColumnFilter(alternatives.getFirst().column(), Operator.IN, operands));
+    List<ColumnFilter> filters =
+        new ArrayList<>(createFilters(Operator.GREATER_OR_EQUAL, getChildren(call)));
+    if (filters.isEmpty()) {
+      return filters;
+    }
+    ColumnFilter lowerBound = filters.getFirst();
+    ColumnDefinition column = lowerBound.column();
+    String upperBound =
+        findUpperBound(
+            String.valueOf(ColumnValues.getValue(column.type(), lowerBound.operands(), 0)));
+    if (upperBound != null) {
+      filters.add(
+          new ColumnFilter(
+              column, Operator.LESS, ColumnValues.buildColumn(column.type(), List.of(upperBound))));
+    }
+    return filters;
+  }
+
+  /** Returns the least string above all that start with {@code prefix}, if there is one. */
+  private static @Nullable String findUpperBound(String prefix) {
+    int[] codePoints = prefix.codePoints().toArray();
+    for (int index = codePoints.length - 1; index >= 0; index--) {
+      if (codePoints[index] < Character.MAX_CODE_POINT) {
+        int next = codePoints[index] + 1;
+        codePoints[index] = next == Character.MIN_SURROGATE ? Character.MAX_SURROGATE + 1 : next;
+        return new String(codePoints, 0, index + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Occurs inside a disjunction. An operand without a filter only lets extra rows pass. */
+  private List<ColumnFilter> translateConjunction(List<Long> children) {
+    isReplaceable = false;
+    return children.stream().flatMap(child -> translatePredicate(child).stream()).toList();
+  }
+
+  /** Returns the alternative values of each column that every operand compares for equality. */
+  private List<ColumnFilter> translateDisjunction(List<Long> children) {
+    Map<ColumnDefinition, List<Column>> operandsByColumn = new LinkedHashMap<>();
+    for (int index = 0; index < children.size(); index++) {
+      Map<ColumnDefinition, Column> equalities = new LinkedHashMap<>();
+      translatePredicate(children.get(index)).stream()
+          .filter(FilterTranslator::isEquality)
+          .forEach(filter -> equalities.putIfAbsent(filter.column(), filter.operands()));
+      if (index == 0) {
+        equalities.keySet().forEach(column -> operandsByColumn.put(column, new ArrayList<>()));
+      }
+      operandsByColumn.keySet().retainAll(equalities.keySet());
+      if (operandsByColumn.isEmpty()) {
+        return List.of();
+      }
+      operandsByColumn.forEach((column, operands) -> operands.add(equalities.get(column)));
+    }
+    return operandsByColumn.entrySet().stream()
+        .map(entry ->
+            new ColumnFilter(
+                entry.getKey(),
+                Operator.IN,
+                Columns.concatenateColumns(entry.getValue().toArray(Column[]::new))))
+        .toList();
   }
 
   static boolean isEquality(ColumnFilter filter) {
@@ -219,6 +278,15 @@ final class FilterTranslator {
 
   private static int getExpressionType(long expression) {
     return (int) DuckDb.getLong("expression_get_type", expression);
+  }
+
+  private static String getFunctionName(long call) {
+    try (DuckDb.Handle name = DuckDb.createHandle("qname", "expression_function_get_qname", call)) {
+      return DuckDb.getString(
+          "qname_get_part",
+          name.address(),
+          DuckDb.getLong("qname_get_part_count", name.address()) - 1);
+    }
   }
 
   private static String getTypeName(long expression) {

@@ -423,6 +423,55 @@ class SqlPushdownTest {
   }
 
   @Test
+  void agreesOnPrefixesAndDisjunctions() throws SQLException {
+    List<String> predicates =
+        new ArrayList<>(
+            List.of(
+                "starts_with('twelve bytes and more', größe)",
+                "starts_with(größe, region)",
+                "größe COLLATE NOCASE LIKE 'a%'",
+                "größe LIKE 'a%' COLLATE NOCASE",
+                "starts_with(größe, 'a' COLLATE NOCASE)",
+                "größe NOT LIKE 't%'",
+                "größe LIKE 't%e'",
+                "größe LIKE 'a%' OR größe = 'é'",
+                "(id = 1 AND region = 'north') OR (id = 17 AND region = 'North')",
+                "(größe = 'a' AND id < 900) OR größe = 'é'",
+                "größe = 'é' OR (größe = 'a' AND id % 2 = 0)",
+                "(größe = 'a' AND flag = true) OR (flag = false AND day = '2027-01-07')",
+                "(größe = 'a' AND flag = true) OR day = '2027-01-07'"));
+    for (String prefix :
+        List.of(
+            "",
+            "`",
+            "a",
+            "twelve bytes",
+            "è",
+            "\uD7FF",
+            "\uFFFD",
+            "\uFFFF",
+            "\uD83D\uDE00",
+            "\uDBFF\uDFFF",
+            "s\uDBFF\uDFFF")) {
+      predicates.add("größe LIKE '" + prefix + "%'");
+      predicates.add("starts_with(größe, '" + prefix + "')");
+    }
+    for (String predicate : predicates) {
+      compareResults("SELECT id, region FROM $T WHERE " + predicate);
+      compareResults("SELECT flag, count(*) FROM $T WHERE " + predicate + " GROUP BY flag");
+    }
+  }
+
+  @Test
+  void looksUpADisjunctionOfCompositeKeys() throws SQLException {
+    long keyCountBefore = getCounter("sql_looked_up_keys");
+    digestResult(
+        actual,
+        "FROM " + TABLE + " WHERE (id = 1 AND region = 'north') OR (id = 17 AND region = 'North')");
+    assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(4);
+  }
+
+  @Test
   void refusesANormalizingCollationOnlyForAStoredNul() throws SQLException {
     compareResults("SELECT id, bytes FROM $T WHERE größe COLLATE NOACCENT = 'e'");
     var schema =
@@ -444,7 +493,8 @@ class SqlPushdownTest {
         VectorSchemaRoot batch = ArrowValues.createBatch(schema, rows, client.getAllocator())) {
       writer.commitRows(batch);
     }
-    String query = "SELECT id FROM nuls WHERE id = %d AND concat(name, names[-1]) COLLATE NOACCENT = 'ee'";
+    String query =
+        "SELECT id FROM nuls WHERE id = %d AND concat(name, names[-1]) COLLATE NOACCENT = 'ee'";
     for (int id = 1; id <= 3; id++) {
       String refusedQuery = query.formatted(id);
       assertThatThrownBy(() -> digestResult(actual, refusedQuery))
@@ -467,6 +517,14 @@ class SqlPushdownTest {
             "day != '2027-01-07'",
             "größe = 'é'",
             "f < 0",
+            "größe LIKE 'tw%'",
+            "größe LIKE 'é%'",
+            "starts_with(größe, 'a')",
+            "größe ^@ '\uFFFD'",
+            "z6 >= now() - INTERVAL 20 YEAR",
+            "z0 BETWEEN now() - INTERVAL 20 YEAR AND now() + INTERVAL 20 YEAR",
+            "t6 >= localtimestamp - INTERVAL 20 YEAR",
+            "day >= current_date - 7000",
             "z6 >= '2027-01-01'",
             "date_trunc('hour', z6) >= '2027-01-01'",
             "date_trunc('minute', t6) > '2027-01-07'",
