@@ -30,3 +30,13 @@ A function call that DuckDB cannot interrupt blocks the reserved slot until it r
 | Median of 20, for each run | No answer until the long queries were cancelled after 5 s | 48, 50 and 27 ms |
 | Slowest | The same | 166, 190 and 79 ms |
 | Idle node, one median of 50 | 17.5 ms | 20.4 ms |
+
+## Memory of idle slots
+
+An exact `median` of 20 million rows failed at 177 MiB on an idle 4 GiB node, since each of four slots had a fixed share.
+
+| Option | Result |
+|---|---|
+| Start a lone query with all memory | DuckDB cannot take memory back from a running query, so the next arrival waits or exceeds the node's limit |
+| Exceed the share without taking slots | The kernel's limit then fails an arbitrary query |
+| Chosen: after a memory error, take the idle regular slots and run again | No cost for a query that fits, and the reserved slot stays free. The first execution is wasted, and long queries wait meanwhile |

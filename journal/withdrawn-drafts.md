@@ -4,7 +4,6 @@ None of these is in the product, and no draft has a measured gain.
 
 | Commit | Change | State |
 |---|---|---|
-| df0baa19 | Listing, cancellation and fair admission of SQL queries | Its console test timed out in a full run, for an unknown reason. Its other tests passed |
 | 79144321 | Round-robin memory for prepares, with a reserve for small ones | Its test has not run |
 | d458832a | The same, and unflushed files | 298 of 300 table tests pass, including the property tests. `CompactionTest` and `BucketPreloaderTest` have one failure each. Other modules were not compiled. It needs a format version, a fixture and tests of expiry |
 | 0a05e227 | One rule for the interval, batched head updates, fewer idle polls | `LookupScenarioTest` and `RecoverySequenceScenarioTest` have one failure each. The first may be a stale answer |

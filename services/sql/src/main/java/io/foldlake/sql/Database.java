@@ -33,6 +33,7 @@ final class Database {
   private final SqlLimits.Budget budget;
   private final Path spillDirectory;
   private final BufferAllocator allocator = new RootAllocator();
+  private int currentSlotCount = 1;
 
   Database(SqlLimits.Budget budget, Path spillDirectory) {
     this.budget = budget;
@@ -59,7 +60,7 @@ final class Database {
       DuckDb.callFunction(
           "instance_attach", instance.address(), 0, DuckDb.allocateViews(arena, ":memory:"), 0, 1);
     }
-    try (Session session = openSession()) {
+    try (Session session = openSession(1)) {
       TableCallbacks.registerFunctions(session.getConnection());
       ZonedNanosecondCasts.registerCasts(session.getConnection());
       ZonedIntervalOperators.registerOperators(session.getConnection());
@@ -76,18 +77,23 @@ final class Database {
     return spillDirectory;
   }
 
-  Session openSession() {
+  /** Opens a session that has the memory of {@code slotCount} queries. */
+  Session openSession(int slotCount) {
+    long memoryBytes = slotCount * budget.memoryBytes();
     var session =
         new Session(
             createHandle("connection", "connection_create", instance.address()),
             allocator,
-            budget.memoryBytes());
+            memoryBytes);
     try {
+      if (slotCount != currentSlotCount) {
+        session.setMemoryLimit(memoryBytes);
+        currentSlotCount = slotCount;
+      }
       TableCallbacks.registerNameResolution(session.getConnection());
       if (budget.threadCount() == 1) {
         // Otherwise an aggregate can double its hash table past the limit instead of spilling.
-        session.executeCommand(
-            "SET operator_memory_limit = '%dB'".formatted(budget.memoryBytes() / 4 * 3));
+        session.executeCommand("SET operator_memory_limit = '%dB'".formatted(memoryBytes / 4 * 3));
       }
     } catch (RuntimeException e) {
       session.close();

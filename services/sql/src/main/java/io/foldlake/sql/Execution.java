@@ -126,7 +126,7 @@ final class Execution {
 
   /** Runs the statement on the calling thread, and returns the message that ends the query. */
   ProcessMessage runStatement(Database database, ProcessConnection output) {
-    try (Session opened = database.openSession()) {
+    try (Session opened = database.openSession(request.slotCount())) {
       session = opened;
       return ScopedValue.where(CURRENT_EXECUTION, this)
           .call(() -> executeStatement(opened, output));

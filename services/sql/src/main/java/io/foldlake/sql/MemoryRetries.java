@@ -40,6 +40,11 @@ final class MemoryRetries {
     releaseEndNanos = scheduler.getNanoTime();
   }
 
+  static boolean isProcessLimitError(FoldlakeException error) {
+    return error.getCode() == ErrorCode.LIMIT_EXCEEDED
+        && PROCESS_LIMIT_ERROR.matcher(error.getDetail()).find();
+  }
+
   /** Calls {@code attempt} until it succeeds, or fails alone or for another cause. */
   QueryDescription runQuery(Query query, Callable<QueryDescription> attempt) throws Exception {
     boolean hasPermit = false;
@@ -51,8 +56,7 @@ final class MemoryRetries {
         try {
           return attempt.call();
         } catch (FoldlakeException e) {
-          if (e.getCode() != ErrorCode.LIMIT_EXCEEDED
-              || !PROCESS_LIMIT_ERROR.matcher(e.getDetail()).find()) {
+          if (!isProcessLimitError(e)) {
             throw e;
           }
           releaseEndNanos = scheduler.getNanoTime() + RELEASE_DELAY.toNanos();

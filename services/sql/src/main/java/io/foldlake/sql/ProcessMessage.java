@@ -23,6 +23,7 @@ sealed interface ProcessMessage {
    * Starts a query.
    *
    * @param parameters null to describe a statement whose values are not known yet
+   * @param slotCount how many shares of memory the query has
    * @param maxResidentBytes the new memory limit of the whole process
    */
   record Execute(
@@ -30,6 +31,7 @@ sealed interface ProcessMessage {
       String sql,
       @Nullable List<QueryParameter> parameters,
       boolean isSchemaOnly,
+      int slotCount,
       long maxResidentBytes,
       long maxSpillBytes)
       implements ProcessMessage {}

@@ -155,13 +155,14 @@ final class Query {
   ProcessMessage exchangeMessages(
       ProcessConnection connection,
       TrialExecution trial,
+      int slotCount,
       long maxResidentBytes,
       long maxSpillBytes) {
     executionStartNanos = scheduler.getNanoTime();
     trial.discardBatches();
     connection.sendMessage(
         new ProcessMessage.Execute(
-            queryId, sql, parameters, sink == null, maxResidentBytes, maxSpillBytes));
+            queryId, sql, parameters, sink == null, slotCount, maxResidentBytes, maxSpillBytes));
     try (var body = new NativeBuffer()) {
       while (true) {
         ProcessMessage message = connection.receiveMessage(body);
@@ -233,6 +234,10 @@ final class Query {
     queryId = LAST_ID.incrementAndGet();
     executionStartNanos = null;
     inputRowCount.set(0);
+  }
+
+  boolean hasSentRows() {
+    return !sentBatches.isEmpty();
   }
 
   private void closeScans() {

@@ -39,6 +39,7 @@ final class QueryAdmission {
     final Query query;
     Slot slot = Slot.NONE;
     TrialExecution execution = new TrialExecution();
+    int slotCount = 1;
     int preemptionCount;
     boolean isRefused;
 
@@ -123,8 +124,32 @@ final class QueryAdmission {
     return isDone;
   }
 
+  synchronized int getSlotCount(Query query) {
+    Entry entry = entries.get(query);
+    return entry == null ? 1 : entry.slotCount;
+  }
+
+  /**
+   * Gives a running query all idle regular slots until it ends. Returns false if there are none.
+   */
+  synchronized boolean tryAddIdleSlots(Query query) {
+    Entry entry = entries.get(query);
+    int idleSlotCount = countIdleSlots();
+    if (entry == null || entry.slot != Slot.REGULAR || idleSlotCount == 0) {
+      return false;
+    }
+    entry.slotCount += idleSlotCount;
+    return true;
+  }
+
+  private int countIdleSlots() {
+    return limits.maxRunningCount()
+        - reservedSlotCount
+        - listEntries(Slot.REGULAR).mapToInt(entry -> entry.slotCount).sum();
+  }
+
   private void assignSlots() {
-    while (listEntries(Slot.REGULAR).count() < limits.maxRunningCount() - reservedSlotCount) {
+    while (countIdleSlots() > 0) {
       Optional<Entry> next =
           entries.values().stream()
               .filter(entry ->

@@ -180,7 +180,7 @@ final class Session implements AutoCloseable {
   }
 
   /** Synchronized, since an interrupt would leave the raised limit to later queries. */
-  private synchronized void setMemoryLimit(long limitBytes) {
+  synchronized void setMemoryLimit(long limitBytes) {
     executeCommand("SET GLOBAL memory_limit = '%dB'".formatted(limitBytes));
   }
 

@@ -220,8 +220,7 @@ public final class SqlEngine implements QueryDirectory, AutoCloseable {
   private void runQuery(Query query, TrialExecution trial) {
     counters.startedQueries.increment();
     try {
-      QueryDescription description =
-          retries.runQuery(query, () -> getProcess().runQuery(query, trial));
+      QueryDescription description = retries.runQuery(query, () -> runAttempt(query, trial));
       query.releaseTables();
       query.getOutcome().complete(description);
     } catch (Exception | Error e) {
@@ -234,6 +233,25 @@ public final class SqlEngine implements QueryDirectory, AutoCloseable {
       counters.finishedQueries.increment();
       if (admission.finishExecution(query) && trial.isPreempted()) {
         query.releaseTables();
+      }
+    }
+  }
+
+  /** Runs a query, and again with the memory of the idle slots if it exceeds its own. */
+  private QueryDescription runAttempt(Query query, TrialExecution trial)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return getProcess().runQuery(query, trial, admission.getSlotCount(query));
+      } catch (FoldlakeException e) {
+        if (!SqlLimits.isMemoryError(e)
+            || MemoryRetries.isProcessLimitError(e)
+            || query.hasSentRows()
+            || query.getOutcome().isDone()
+            || !admission.tryAddIdleSlots(query)) {
+          throw e;
+        }
+        query.resetExecution();
       }
     }
   }

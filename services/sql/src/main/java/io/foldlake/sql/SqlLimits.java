@@ -36,7 +36,9 @@ public record SqlLimits(
   public record Budget(long memoryBytes, long spillBytes, int threadCount) {}
 
   static FoldlakeException createMemoryError(String cause) {
-    return FoldlakeException.limitExceeded("%s: %s", MEMORY_ERROR_PREFIX, cause);
+    return FoldlakeException.limitExceeded(
+        "%s: %s; run it alone, reduce its rows, or use a gateway with more --memory",
+        MEMORY_ERROR_PREFIX, cause);
   }
 
   static boolean isMemoryError(FoldlakeException error) {

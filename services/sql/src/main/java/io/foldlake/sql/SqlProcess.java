@@ -154,7 +154,8 @@ final class SqlProcess {
   }
 
   /** Runs a query on the calling thread, until the process has finished with it. */
-  QueryDescription runQuery(Query query, TrialExecution trial) throws InterruptedException {
+  QueryDescription runQuery(Query query, TrialExecution trial, int slotCount)
+      throws InterruptedException {
     ProcessConnection connection;
     while ((connection = idleConnections.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
         == null) {
@@ -172,7 +173,11 @@ final class SqlProcess {
           query, Objects.requireNonNull(spillDirectoriesByConnection.get(connection)));
       ProcessMessage outcome =
           query.exchangeMessages(
-              connection, trial, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
+              connection,
+              trial,
+              slotCount,
+              nodeMemory.getSqlAllowanceBytes(),
+              spillSpace.computeQuotaBytes());
       idleConnections.push(connection);
       connection = null;
       return query.convertOutcome(outcome, trial);

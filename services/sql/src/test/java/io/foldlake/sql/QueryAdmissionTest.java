@@ -109,6 +109,22 @@ class QueryAdmissionTest {
     assertThat(longQueries).noneMatch(query -> query.outcome().isDone());
   }
 
+  /** A median cannot spill, and these 5 million values need more than one share of 64 MiB. */
+  @Test
+  void givesTheMemoryOfIdleSlotsToOneQuery() {
+    createEngine(4, 100);
+    String median = "SELECT median(range) FROM range(5000001)";
+    assertThat(startQuery("a", median).awaitValues()).containsExactly("2500000.0");
+    assertThatThrownBy(
+            () -> startQuery("a", "SELECT median(range) FROM range(50000000)").awaitValues())
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
+
+    List<StartedQuery> longQueries = startEndlessQueries("a", 2);
+    assertThatThrownBy(() -> startQuery("b", median).awaitValues())
+        .hasMessageContainingAll("LIMIT_EXCEEDED", "run it alone");
+    assertThat(longQueries).noneMatch(query -> query.outcome().isDone());
+  }
+
   @Test
   void admitsTheTokenNameWithFewestRunningQueries() {
     createEngine(2, 100);
