@@ -1,8 +1,10 @@
 package io.foldlake.transfer.debezium;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.foldlake.common.FoldlakeException;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.foldlake.common.KeyHash;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +93,7 @@ final class ReplayTracker {
     long hash = hashEvent(event, position, changes);
     long contentHash =
         event.operation() == 'c' || event.operation() == 'r'
-            ? hash ^ TargetTable.hashValues(List.of(event.after().toString()))
+            ? hashTexts(hash, Arrays.asList(changes.getFirst().values()))
             : hash;
     boolean isSeen = findCount(hash) != null;
     Long count = findCount(contentHash);
@@ -109,15 +111,34 @@ final class ReplayTracker {
   /** A restarted connector sends another previous commit, so the hash omits it. */
   private static long hashEvent(
       DebeziumEvent event, @Nullable EventPosition position, List<DebeziumChange> changes) {
-    List<Object> parts = new ArrayList<>();
-    Collections.addAll(parts, String.valueOf(event.operation()), event.sourceTable());
+    long hash = hashText(event.operation(), event.sourceTable());
     if (position == null) {
-      parts.add(event.source().toString());
+      hash = hashText(hash, event.source().toString());
     } else {
-      Collections.addAll(parts, position.lsn(), position.transactionId(), position.timeMillis());
+      hash = KeyHash.hashLong(hash ^ position.lsn());
+      hash = KeyHash.hashLong(hash ^ position.transactionId());
+      hash = KeyHash.hashLong(hash ^ position.timeMillis());
     }
-    changes.forEach(change -> parts.add(change.key()));
-    return TargetTable.hashValues(parts);
+    for (DebeziumChange change : changes) {
+      hash = hashTexts(hash, change.key());
+    }
+    return hash;
+  }
+
+  private static long hashTexts(long seed, List<@Nullable String> texts) {
+    long hash = seed;
+    for (String text : texts) {
+      hash = hashText(hash, text);
+    }
+    return hash;
+  }
+
+  private static long hashText(long seed, @Nullable String text) {
+    if (text == null) {
+      return KeyHash.hashLong(seed);
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    return KeyHash.hashLong(seed ^ KeyHash.hashBytes(bytes, 0, bytes.length));
   }
 
   private @Nullable Long findCount(long hash) {
