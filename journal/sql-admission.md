@@ -40,3 +40,5 @@ An exact `median` of 20 million rows failed at 177 MiB on an idle 4 GiB node, si
 | Start a lone query with all memory | DuckDB cannot take memory back from a running query, so the next arrival waits or exceeds the node's limit |
 | Exceed the share without taking slots | The kernel's limit then fails an arbitrary query |
 | Chosen: after a memory error, take the idle regular slots and run again | No cost for a query that fits, and the reserved slot stays free. The first execution is wasted, and long queries wait meanwhile |
+
+With `--memory 4g` and four cores, the limit rises from 177 to 533 MiB. A `median` of generated doubles in five groups finishes for 10 million rows, and still fails for 15 and 20 million.

@@ -59,6 +59,13 @@ A late event that an import reads alone is the same input as the start of a repl
 For a key change across imports, the position has two column masks in place of the halves. A late half that fits the opposite mask is refused, unless a replay in log order completes.
 A long base64 decimal is now refused as a possible default too. Doubles and long binary values are not: that would refuse every update of such a column in events without schemas.
 
+The import's user CPU time for 150,000 inserts and 150,000 updates, alternately, on four cores of a busy machine:
+
+| Event hash | Without the tracker | With it |
+|---|---|---|
+| MD5 of JSON | 14.2, 17.0, 15.8 s | 21.4, 21.9, 21.5 s |
+| XXH64, chosen | 12.3, 14.4, 16.7 s | 14.2, 16.0, 12.5 s |
+
 ## Cost
 
 One node and the import shared three cores of a busy machine. Times include the start-up.
