@@ -35,21 +35,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Serves prepare requests: it cuts the staged rows into chunks of bounded size, and fetches and
  * prepares them in parallel.
  */
 final class Preparer {
-  /**
-   * The peak heap of a chunk in units of its staged size: the rows, old rows, changelog and encoded
-   * files.
-   */
-  private static final int CHUNK_MEMORY_FACTOR = 6;
-
   /** Early chunks are this much smaller, so that several fit into their share of the memory. */
   private static final int EARLY_CHUNKS_PER_CHUNK = 4;
 
@@ -63,9 +55,7 @@ final class Preparer {
   private final ServerContext context;
   private final ServerSettings settings;
   private final ServerCounters counters;
-  private final int memoryKibibytes;
-  private final Semaphore memory;
-  private final Semaphore earlyMemory;
+  private final PrepareMemory memory;
   private final EarlyChunkCache earlyChunks;
 
   private record Chunk(KeyPosition from, KeyPosition to, long sizeBytes) {}
@@ -85,9 +75,7 @@ final class Preparer {
     this.context = context;
     this.settings = settings;
     this.counters = counters;
-    memoryKibibytes = (int) Math.max(1, settings.prepareBytes() >> 10);
-    memory = new Semaphore(memoryKibibytes, true);
-    earlyMemory = new Semaphore(getEarlyMemoryKibibytes(), true);
+    memory = new PrepareMemory(settings.prepareBytes());
     earlyChunks = new EarlyChunkCache(context.scheduler());
   }
 
@@ -174,17 +162,17 @@ final class Preparer {
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
     List<Chunk> plannedChunks = planChunks(request, buckets, settings.maxChunkBytes());
+    long totalBytes = plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum();
+    PrepareMemory.Account account = memory.openAccount(totalBytes);
     // Files that wait for slow storage must stay within the budget, if together they can exceed it.
-    boolean awaitsFiles =
-        plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum() > settings.prepareBytes() / 2;
+    boolean awaitsFiles = totalBytes > settings.prepareBytes() / 2;
     List<TableEngine.PreparedChunk> chunks =
         runTasks(
             plannedChunks,
             settings.coreCount() + 1,
             chunk ->
-                runWithMemory(
-                    memory,
-                    countPermits(chunk.sizeBytes(), memoryKibibytes),
+                account.runChunk(
+                    chunk.sizeBytes(),
                     () -> {
                       TableEngine.PreparedChunk prepared =
                           table
@@ -206,14 +194,16 @@ final class Preparer {
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
     var baseStates = new ConditionBases(table, request);
+    List<Chunk> chunks = planChunks(request, buckets, settings.maxChunkBytes());
+    PrepareMemory.Account account =
+        memory.openAccount(chunks.stream().mapToLong(Chunk::sizeBytes).sum());
     return Vote.combineVotes(
         runTasks(
-            planChunks(request, buckets, settings.maxChunkBytes()),
+            chunks,
             settings.coreCount() + 1,
             chunk ->
-                runWithMemory(
-                    memory,
-                    countPermits(chunk.sizeBytes(), memoryKibibytes),
+                account.runChunk(
+                    chunk.sizeBytes(),
                     () ->
                         table
                             .engine()
@@ -249,7 +239,7 @@ final class Preparer {
                 cachedChunks,
                 settings.coreCount() + 1,
                 chunk ->
-                    runWithEarlyMemory(
+                    memory.runEarlyChunk(
                         chunk.getSizeBytes(),
                         () -> chunk.advanceBase(base.buckets(), base.epoch()))));
     runTasks(
@@ -259,7 +249,7 @@ final class Preparer {
                 Math.ceilDiv(settings.maxChunkBytes(), EARLY_CHUNKS_PER_CHUNK)),
             taskCount,
             chunk ->
-                runWithEarlyMemory(
+                memory.runEarlyChunk(
                     chunk.sizeBytes(),
                     () -> {
                       List<TableEngine.CommitRows> rows =
@@ -378,29 +368,6 @@ final class Preparer {
         Math.max(
             chunk.sizeBytes(), Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()));
     return FETCH_TIMEOUT.plus(getMinGrace(request)).plusNanos(sizeBytes * FETCH_NANOS_PER_BYTE);
-  }
-
-  /** Large commits leave a third of the memory to the groups that are published meanwhile. */
-  private int getEarlyMemoryKibibytes() {
-    return Math.max(1, memoryKibibytes / 3 * 2);
-  }
-
-  private static int countPermits(long chunkBytes, int maxKibibytes) {
-    return Math.clamp((chunkBytes * CHUNK_MEMORY_FACTOR) >> 10, 1, maxKibibytes);
-  }
-
-  private <R> R runWithEarlyMemory(long chunkBytes, Supplier<R> task) {
-    int permitCount = countPermits(chunkBytes, getEarlyMemoryKibibytes());
-    return runWithMemory(earlyMemory, permitCount, () -> runWithMemory(memory, permitCount, task));
-  }
-
-  private static <R> R runWithMemory(Semaphore budget, int permitCount, Supplier<R> task) {
-    budget.acquireUninterruptibly(permitCount);
-    try {
-      return task.get();
-    } finally {
-      budget.release(permitCount);
-    }
   }
 
   private List<TableEngine.CommitRows> fetchRows(
