@@ -10,6 +10,7 @@ import io.foldlake.runtime.HeapGuard;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class ChangelogReader {
   private final ByteBuffer tail;
   private final int tailOffset;
   private final long snapshotId;
+  private final String tableSchema;
   private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<ArrowField> fields;
   private final Map<Integer, Integer> columnIndexesByFieldId = new HashMap<>();
@@ -68,6 +70,7 @@ public final class ChangelogReader {
         Block block = footer.recordBatches(index);
         blocks.add(new ArrowBlock(block.offset(), block.metaDataLength(), block.bodyLength()));
       }
+      this.tableSchema = metadata.getOrDefault(ChangelogWriter.TABLE_SCHEMA_KEY, "");
       this.fields = ArrowField.readFields(footer.schema());
       int tableColumnCount = fields.size() - ChangeColumns.ALL.size();
       for (int index = 0; index < fields.size(); index++) {
@@ -96,6 +99,11 @@ public final class ChangelogReader {
 
   public long getSnapshotId() {
     return snapshotId;
+  }
+
+  /** Returns the argument of {@link ChangelogWriter#setTableSchema}, or no bytes. */
+  public byte[] getTableSchema() {
+    return Base64.getDecoder().decode(tableSchema);
   }
 
   public int getBatchCount() {

@@ -16,6 +16,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class ChangelogWriter {
   static final String VERSION_KEY = "foldlake.changelog_version";
   static final String SNAPSHOT_ID_KEY = "foldlake.snapshot_id";
   static final String BUCKET_INDEX_KEY = "foldlake.bucket_index";
+  static final String TABLE_SCHEMA_KEY = "foldlake.table_schema";
   static final byte[] MAGIC = "ARROW1".getBytes(StandardCharsets.US_ASCII);
 
   /** Appended changes wait for more until they have this many uncompressed bytes. */
@@ -60,6 +62,7 @@ public final class ChangelogWriter {
   private final List<RowBatch> pendingParts = new ArrayList<>();
   private final StringBuilder bucketIndex = new StringBuilder();
   private final BitSet writtenBuckets = new BitSet();
+  private final Map<String, String> metadata = new TreeMap<>();
   private long fileBytes;
   private long pendingBytes;
   private int currentBucket = -1;
@@ -124,20 +127,19 @@ public final class ChangelogWriter {
     return (BitSet) writtenBuckets.clone();
   }
 
+  /** Stores the encoded table schema in the footer, for a file that slices name. */
+  public void setTableSchema(byte[] encodedSchema) {
+    metadata.put(TABLE_SCHEMA_KEY, Base64.getEncoder().encodeToString(encodedSchema));
+  }
+
   /** Returns the content of the file. */
   public List<ByteBuffer> finishFile() {
     if (!pendingParts.isEmpty()) {
       finishBatch();
     }
-    Map<String, String> metadata =
-        new TreeMap<>(
-            Map.of(
-                VERSION_KEY,
-                VERSION,
-                SNAPSHOT_ID_KEY,
-                Long.toString(snapshotId),
-                BUCKET_INDEX_KEY,
-                bucketIndex.toString()));
+    metadata.put(VERSION_KEY, VERSION);
+    metadata.put(SNAPSHOT_ID_KEY, Long.toString(snapshotId));
+    metadata.put(BUCKET_INDEX_KEY, bucketIndex.toString());
     FlatBufferBuilder builder = new FlatBufferBuilder(4096);
     builder.finish(new ArrowFooter(arrowSchema, List.of(), blocks, metadata).writeTo(builder));
     ByteBuffer footer = builder.dataBuffer();

@@ -378,9 +378,14 @@ public final class TableEngine {
     return new BucketPreloader(sliceStore);
   }
 
-  /** Reads stored bytes, bypassing caches. */
+  /** See {@link SliceStore#getDataFileBytes}. */
+  public int getDataFileBytes(ObjectRef file) {
+    return sliceStore.getDataFileBytes(file);
+  }
+
+  /** See {@link SliceStore#readDataRange}. */
   public ByteBuffer readFileRange(ObjectRef file, long offset, int length) {
-    return objects.readRange(file, offset, length);
+    return sliceStore.readDataRange(file, offset, length);
   }
 
   /**

@@ -15,7 +15,8 @@ import java.util.function.LongFunction;
 
 /** The caches and memory budgets that all tables of one node share. */
 public final class TableMemory {
-  private static final int RESIDENT_FILE_PERCENT = 25;
+  private static final int RESIDENT_FILE_PERCENT = 22;
+  private static final int CONVERTED_FILE_PERCENT = 3;
   private static final int PAGE_PERCENT = 62;
   private static final int OPEN_FILE_PERCENT = 7;
   private static final int POSITION_PERCENT = 6;
@@ -45,6 +46,8 @@ public final class TableMemory {
                 OPEN_FILE_PERCENT * percentBytes,
                 BoundedCache.Eviction.LEAST_RECENTLY_USED,
                 DataFile::releaseCache),
+            new BoundedCache<>(
+                CONVERTED_FILE_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED),
             pageCacheFactory.apply(PAGE_PERCENT * percentBytes));
     positions =
         new BoundedCache<>(
@@ -55,6 +58,7 @@ public final class TableMemory {
   public long getUsedBytes() {
     return sliceCaches.residentFiles().getSizeBytes()
         + sliceCaches.openFiles().getSizeBytes()
+        + sliceCaches.convertedFiles().getSizeBytes()
         + sliceCaches.pages().getUsedBytes()
         + positions.getSizeBytes();
   }

@@ -122,11 +122,11 @@ final class CompactionTest {
   }
 
   @Test
-  void sharesOneFileAmongSmallMergesAndThreeObjectsAmongBuckets() {
+  void sharesOneFileAmongSmallMergesAndTwoObjectsAmongBuckets() {
     createTable(1000, 16, 4, SizeLimits.DEFAULT);
     table.commitWrites(engine, putRange(0, 1000, 1));
     table.commitWrites(engine, putRange(0, 1000, 2));
-    assertThat(table.store.list(ModelTable.TABLE_ID)).hasSize(2 + 3);
+    assertThat(table.store.list(ModelTable.TABLE_ID)).hasSize(1 + 2);
     table.finishCompactions(engine, true);
     assertThat(getSlices())
         .hasSize(16)

@@ -164,7 +164,7 @@ final class ObjectResolver {
   private ResolvedObject openDataFile(ExportedSnapshot snapshot, ExportedFile file) {
     SnapshotReader reader = snapshot.reader();
     RangeReader stored = (offset, length) -> reader.readFileRange(file.object(), offset, length);
-    long storedBytes = file.object().sizeBytes();
+    long storedBytes = reader.getDataFileBytes(file.object());
     var unscaledColumns = SchemaMapping.findUnscaledColumns(snapshot, file);
     if (unscaledColumns.isEmpty()) {
       return new ResolvedObject(storedBytes, stored, snapshot.timestampMillis());

@@ -270,6 +270,7 @@ class ClusterLifecycleTest {
             CounterTable.generateChanges(
                 new Random(5), 5000, new HashMap<>(), client.getAllocator())) {
       writer.commitRows(rows);
+      client.openTable("damaged").compactTable();
       tableId = client.openTable("damaged").getTableId();
     }
     assertThat(cluster.runJsonCommand("verify", "damaged").get("change_count").asLong())

@@ -214,6 +214,8 @@ class MonitoringTest extends RunningClusterTest {
         var rows = CounterTable.createChanges(changes, client)) {
       writer.commitRows(rows);
     }
+    // The rows of a small commit have no data file before their first merge.
+    table.compactTable();
     assertThat(client.diagnoseCluster().hasProblem("files_missing")).isFalse();
     waitUntil(() -> findDataFiles(table).size() == 3);
     List<StoredCopy> copies = findDataFiles(table);
@@ -247,6 +249,8 @@ class MonitoringTest extends RunningClusterTest {
     Table table = CounterTable.createTable(client, "unverified", Map.of());
     try {
       commitRows(table, List.of(1, 10));
+      // Only the changelog needs the file from here on.
+      table.compactTable();
       waitUntil(() ->
           IntStream.range(0, 3)
               .noneMatch(index ->

@@ -24,10 +24,13 @@ public final class SparseFiles {
 
   private SparseFiles() {}
 
-  /** Returns the files of which {@code buckets} use some slices, but not all. */
+  /**
+   * Returns the files of which {@code buckets} use some slices, but not all, and the unflushed
+   * ones, which have before-images.
+   */
   public static Set<Long> findPartlyLiveFileIds(List<BucketState> buckets) {
     return computeLiveFractions(buckets).entrySet().stream()
-        .filter(entry -> entry.getValue() < 1)
+        .filter(entry -> entry.getValue() < 1 || entry.getKey().isChangelog())
         .map(entry -> entry.getKey().id())
         .collect(Collectors.toSet());
   }

@@ -6,9 +6,11 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.EncodedFile;
 import io.foldlake.format.parquet.PageCache;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class SliceStore {
   public record Caches(
       BoundedCache<ObjectRef, ResidentFile> residentFiles,
       BoundedCache<ObjectRef, DataFile> openFiles,
+      BoundedCache<ObjectRef, EncodedFile> convertedFiles,
       PageCache pages) {}
 
   private final TableObjects objects;
@@ -54,6 +57,14 @@ public final class SliceStore {
     return caches.residentFiles().getCapacityBytes() / (4L * Math.max(1, bucketCount));
   }
 
+  /**
+   * Returns the most old and new rows of an {@link UnflushedFile}. The converted files of a
+   * bucket's runs then fit their cache together.
+   */
+  public long getMaxUnflushedFileBytes() {
+    return Math.min(limits.sliceBytes(), caches.convertedFiles().getCapacityBytes()) / 8;
+  }
+
   /** Returns the file of {@code slice} if it is in memory with the columns of {@code schema}. */
   public @Nullable ResidentFile findResidentFile(TableSchema schema, Slice slice) {
     ResidentFile resident = caches.residentFiles().getValue(slice.file());
@@ -77,9 +88,11 @@ public final class SliceStore {
     if (cached != null) {
       return cached;
     }
+    String name = file.getName(objects.tableId());
     DataFile opened =
-        DataFile.openFile(
-            file.getName(objects.tableId()), file.sizeBytes(), createReader(file), caches.pages());
+        file.isChangelog()
+            ? DataFile.openWrittenFile(name, convertFile(file), createReader(file), caches.pages())
+            : DataFile.openFile(name, file.sizeBytes(), createReader(file), caches.pages());
     DataFile openedMeanwhile = findOpenFile(file);
     if (openedMeanwhile != null) {
       opened.releaseCache();
@@ -121,12 +134,14 @@ public final class SliceStore {
     }
     if (slice.rowCount() == slice.fileRowCount()) {
       caches.openFiles().removeValue(slice.file());
+      caches.convertedFiles().removeValue(slice.file());
     }
   }
 
   public void releaseMemory() {
     caches.residentFiles().removeValuesOf(this);
     caches.openFiles().removeValuesOf(this);
+    caches.convertedFiles().removeValuesOf(this);
   }
 
   void cacheResidentFile(ObjectRef file, ResidentFile resident) {
@@ -144,7 +159,30 @@ public final class SliceStore {
     caches.openFiles().putValue(this, file, dataFile, dataFile.getResidentSizeBytes());
   }
 
+  /** Returns the size of a data file, or of the one that an {@link UnflushedFile} converts to. */
+  public int getDataFileBytes(ObjectRef file) {
+    return file.isChangelog() ? convertFile(file).sizeBytes() : file.sizeBytes();
+  }
+
+  /** Reads a range of the file whose size {@link #getDataFileBytes} returns. */
+  public ByteBuffer readDataRange(ObjectRef file, long offset, int length) {
+    return createReader(file).readRange(offset, length);
+  }
+
+  private EncodedFile convertFile(ObjectRef file) {
+    EncodedFile converted = caches.convertedFiles().getValue(file);
+    if (converted == null) {
+      NonBlocking.checkBlockingAllowed();
+      converted = UnflushedFile.convertToDataFile(objects.readRange(file, 0, file.sizeBytes()));
+      caches.convertedFiles().putValue(this, file, converted, converted.sizeBytes());
+    }
+    return converted;
+  }
+
   private RangeReader createReader(ObjectRef file) {
+    if (file.isChangelog()) {
+      return UnflushedFile.createReader(() -> convertFile(file));
+    }
     String name = file.getName(objects.tableId());
     return new ConcurrentRangeReader(
         (offset, length) -> objects.store().readRange(name, offset, length), getScheduler());

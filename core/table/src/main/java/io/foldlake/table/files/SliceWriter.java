@@ -29,6 +29,7 @@ public final class SliceWriter {
   private final List<PendingSlice> pendingSlices = new ArrayList<>();
   private final List<RowRange> pendingRanges = new ArrayList<>();
   private long pendingBytes;
+  private @Nullable ObjectRef changelogFile;
 
   /** Consecutive rows of one bucket, which share no slice with other rows. */
   public final class Segment {
@@ -109,6 +110,14 @@ public final class SliceWriter {
     return new Segment(bucket, isResident);
   }
 
+  /**
+   * Makes the slices name {@code file}, an {@link UnflushedFile} of exactly the rows that follow.
+   * These must be resident and fit one file.
+   */
+  public void useChangelogFile(ObjectRef file) {
+    changelogFile = file;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void addRange(ChangeBatch changes, int from, int to) {
     RowRange last = pendingRanges.isEmpty() ? null : pendingRanges.getLast();
@@ -126,6 +135,9 @@ public final class SliceWriter {
     // A page or the decoded nested values, their compressed form, and the file.
     HeapGuard.runWithMemory(
         isOversized(pendingBytes) ? 3 * pendingBytes : 0, () -> writeFile(batches));
+    pendingSlices.clear();
+    pendingRanges.clear();
+    pendingBytes = 0;
   }
 
   /** Returns whether a file exceeds what the budgets of merges and chunks assume. */
@@ -137,6 +149,12 @@ public final class SliceWriter {
     boolean isResident = pendingSlices.stream().allMatch(slice -> slice.segment.isResident);
     List<ChangeBatch> batches =
         isResident ? List.of(concatenateBatches(pendingBatches)) : pendingBatches;
+    if (changelogFile != null) {
+      store.cacheResidentFile(
+          changelogFile,
+          new ResidentFile(schema, batches.getFirst(), describeSlices(changelogFile, batches)));
+      return;
+    }
     EncodedFile encoded = DataFileWriter.writeFile(schema, batches, versionIndex);
     ObjectRef file =
         store
@@ -154,9 +172,6 @@ public final class SliceWriter {
     } else {
       store.cacheWrittenFile(file, encoded);
     }
-    pendingSlices.clear();
-    pendingRanges.clear();
-    pendingBytes = 0;
   }
 
   private List<Slice> describeSlices(ObjectRef file, List<ChangeBatch> batches) {

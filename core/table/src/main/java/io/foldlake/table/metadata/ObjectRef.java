@@ -73,6 +73,10 @@ public record ObjectRef(Kind kind, int placementKey, long epoch, long id, int si
     return Long.hashCode(id);
   }
 
+  public boolean isChangelog() {
+    return kind == Kind.CHANGELOG;
+  }
+
   public ObjectRef withSizeBytes(int newSizeBytes) {
     return new ObjectRef(kind, placementKey, epoch, id, newSizeBytes);
   }

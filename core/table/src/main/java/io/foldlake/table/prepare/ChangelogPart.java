@@ -4,6 +4,7 @@ import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
+import io.foldlake.runtime.RecordCodec;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.UploadQueue;
@@ -215,6 +216,20 @@ final class ChangelogPart {
     oldRowBytes += oldRows.sizeBytes();
     nextKey = endKey;
     return true;
+  }
+
+  /** Returns whether all changes so far are in the open file, and that is cheap to convert. */
+  boolean hasOneSmallFile() {
+    return files.isEmpty()
+        && changeCount > 0
+        && oldRowBytes + incoming.rows().rows().getSizeBytes() <= store.getMaxUnflushedFileBytes();
+  }
+
+  /** Like {@link #flushFile}, for a file that slices name instead of a data file. */
+  ObjectRef finishUnflushedFile() {
+    writer.setTableSchema(RecordCodec.encodeRecord(schema));
+    flushFile();
+    return files.getLast().file();
   }
 
   void flushFile() {

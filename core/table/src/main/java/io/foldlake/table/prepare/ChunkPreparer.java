@@ -41,6 +41,7 @@ public final class ChunkPreparer {
   private final List<SliceMatches> oldRows;
   private final List<SliceMatches> oldTombstones = new ArrayList<>();
   private final Tombstones.Versions oldVersions;
+  private final SliceWriter sliceWriter;
   private final RunWriter runWriter;
 
   /** The durable changes of a commit that has no snapshot yet, and the stored rows of its keys. */
@@ -82,13 +83,8 @@ public final class ChunkPreparer {
             keepsTombstones ? oldTombstones : null);
     oldRows = bucketMatches.stream().flatMap(List::stream).toList();
     oldVersions = Tombstones.readVersions(store, definition, oldTombstones, keys.getKeyCount());
-    runWriter =
-        new RunWriter(
-            definition,
-            incoming,
-            resolver,
-            oldVersions,
-            new SliceWriter(store, definition, epoch, uploads));
+    sliceWriter = new SliceWriter(store, definition, epoch, uploads);
+    runWriter = new RunWriter(definition, incoming, resolver, oldVersions, sliceWriter);
   }
 
   /**
@@ -203,6 +199,13 @@ public final class ChunkPreparer {
           parts[index].resolveKeys(
               getPartStart(index + 1, partCount), oldRows, resolver::resolveKeys);
         });
+    if (partCount == 1
+        && parts[0].hasOneSmallFile()
+        && isResident(incoming.rows().rows().getSizeBytes())) {
+      sliceWriter.useChangelogFile(parts[0].finishUnflushedFile());
+      runWriter.appendRows(incoming.rows(), null, _ -> true);
+      return collectFiles(parts);
+    }
     ParallelLoop.runIterations(
         store.getScheduler(),
         partCount + 1,

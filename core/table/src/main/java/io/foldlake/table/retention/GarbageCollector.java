@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -45,6 +46,9 @@ public final class GarbageCollector {
    * needs.
    */
   private Map<Long, Set<ObjectRef>> objectsBySnapshotId = new TreeMap<>();
+
+  /** The unflushed files of the floor snapshot that expiry has seen the changelog floor pass. */
+  private final Set<ObjectRef> expiredChangelogFiles = new HashSet<>();
 
   public GarbageCollector(String tableId, SnapshotLog snapshotLog, ObjectStore store) {
     this.tableId = tableId;
@@ -192,13 +196,7 @@ public final class GarbageCollector {
     if (previous.snapshotFloor() < current.snapshotFloor()) {
       expireSnapshots(previous.snapshotFloor(), current, deleter);
     }
-    snapshotLog.visitEntries(
-        head,
-        previous.changelogFloor() + 1,
-        current.changelogFloor(),
-        entry ->
-            ChangelogFile.streamObjects(entry.summary().changelogFiles())
-                .forEach(deleter::addObject));
+    expireChangelog(previous.changelogFloor(), current, deleter);
     NavigableSet<Long> taggedIds = new TreeSet<>(current.taggedSnapshotIds());
     snapshotLog.visitIndexPages(
         head,
@@ -216,11 +214,11 @@ public final class GarbageCollector {
   /**
    * The snapshots that name an object are consecutive. So an object of an expired snapshot is live
    * only if the new floor, a tag among the expired snapshots or the last tag before them names it.
+   * An unflushed file of {@code previousFloor} is also live until the changelog floor passes it.
    */
   private void expireSnapshots(long previousFloor, Retention current, BatchDeleter deleter) {
     Snapshot head = current.head();
-    NavigableSet<Long> retainedIds = new TreeSet<>(current.taggedSnapshotIds());
-    retainedIds.add(current.snapshotFloor());
+    NavigableSet<Long> retainedIds = collectBaseIds(current);
     long firstRetainedId =
         Objects.requireNonNullElse(retainedIds.floor(previousFloor), previousFloor);
     Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
@@ -231,12 +229,52 @@ public final class GarbageCollector {
     objectsBySnapshotId = retainedObjects;
     Consumer<ObjectRef> deleteIfUnreferenced =
         object -> {
-          if (retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
+          boolean isInChangelog =
+              object.isChangelog()
+                  && current.changelogFloor() < previousFloor
+                  && !expiredChangelogFiles.contains(object);
+          if (!isInChangelog
+              && retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
             deleter.addObject(object);
           }
         };
     previousObjects.forEach(deleteIfUnreferenced);
     visitAddedObjects(head, previousFloor + 1, current.snapshotFloor() - 1, deleteIfUnreferenced);
+    expiredChangelogFiles.retainAll(retainedObjects.get(current.snapshotFloor()));
+  }
+
+  /**
+   * The snapshots whose slices name a changelog file are consecutive from its own. So it is live
+   * only if the first retained one from there names it. {@link #expireSnapshots} deletes it later.
+   */
+  private void expireChangelog(long previousFloor, Retention current, BatchDeleter deleter) {
+    NavigableSet<Long> retainedIds = collectBaseIds(current);
+    Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
+    snapshotLog.visitEntries(
+        current.head(),
+        previousFloor + 1,
+        current.changelogFloor(),
+        entry -> {
+          Set<ObjectRef> liveObjects =
+              retainedObjects.computeIfAbsent(
+                  Objects.requireNonNull(retainedIds.ceiling(entry.summary().snapshotId())),
+                  snapshotId -> listObjects(current.head(), snapshotId));
+          ChangelogFile.streamObjects(entry.summary().changelogFiles())
+              .forEach(object -> {
+                if (liveObjects.contains(object)) {
+                  expiredChangelogFiles.add(object);
+                } else {
+                  deleter.addObject(object);
+                }
+              });
+        });
+  }
+
+  /** Returns the ids of the tagged snapshots and of the one at the floor. */
+  private static NavigableSet<Long> collectBaseIds(Retention retention) {
+    NavigableSet<Long> snapshotIds = new TreeSet<>(retention.taggedSnapshotIds());
+    snapshotIds.add(retention.snapshotFloor());
+    return snapshotIds;
   }
 
   private Set<ObjectRef> listObjects(Snapshot head, long snapshotId) {
@@ -254,7 +292,10 @@ public final class GarbageCollector {
         lastSnapshotId,
         entry -> {
           visitor.accept(entry.manifest());
-          entry.summary().addedObjects().forEach(visitor);
+          // The changelog floor keeps the unflushed files of these snapshots.
+          entry.summary().addedObjects().stream()
+              .filter(object -> !object.isChangelog())
+              .forEach(visitor);
         });
   }
 
@@ -270,14 +311,33 @@ public final class GarbageCollector {
   public Inventory compareWithStore(Retention retention) {
     LongStream.Builder hashes = LongStream.builder();
     Consumer<ObjectRef> addHash = object -> hashes.add(hashName(object.getName(tableId)));
+    Set<ObjectRef> headObjects = snapshotLog.listObjects(retention.head());
+    long liveBytes = headObjects.stream().mapToLong(ObjectRef::sizeBytes).sum();
     var snapshotSizes = new LongSummaryStatistics();
     var changelogSizes = new LongSummaryStatistics();
+    Consumer<ObjectRef> addSnapshotObject =
+        addHash.andThen(object -> snapshotSizes.accept(object.sizeBytes()));
+    // An unflushed file counts once: with the head, the floor or a tag, and else as changelog.
+    Set<ObjectRef> unflushedFiles = new LinkedHashSet<>();
+    headObjects.stream().filter(ObjectRef::isChangelog).forEach(unflushedFiles::add);
     visitSnapshotObjects(
-        retention, addHash.andThen(object -> snapshotSizes.accept(object.sizeBytes())));
+        retention,
+        object -> {
+          if (object.isChangelog()) {
+            unflushedFiles.add(object);
+          } else {
+            addSnapshotObject.accept(object);
+          }
+        });
+    unflushedFiles.forEach(addSnapshotObject);
     visitChangelogObjects(
-        retention, addHash.andThen(object -> changelogSizes.accept(object.sizeBytes())));
-    long liveBytes =
-        snapshotLog.listObjects(retention.head()).stream().mapToLong(ObjectRef::sizeBytes).sum();
+        retention,
+        object -> {
+          if (!unflushedFiles.contains(object)) {
+            addHash.accept(object);
+            changelogSizes.accept(object.sizeBytes());
+          }
+        });
     // Hashes take a twentieth of the memory of names. A collision can only keep an orphan, or hide
     // a missing object.
     long[] liveHashes = hashes.build().toArray();

@@ -18,12 +18,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RetentionTest {
   static LongStream listSeeds() {
-    return LongStream.range(0, 30);
+    return LongStream.range(0, 60);
   }
 
   private static TableModel createModel(long seed) {
-    return new TableModel(
-        seed, TableModel.SMALL_LAYOUT, Map.of("writer_retention", seed % 2 == 0 ? "30d" : "300ms"));
+    var model =
+        new TableModel(
+            seed,
+            TableModel.SMALL_LAYOUT,
+            Map.of("writer_retention", seed % 2 == 0 ? "30d" : "300ms"));
+    model.hasUnflushedFiles = seed >= 30;
+    return model;
   }
 
   private static List<String> listObjects(TableModel model, String extensionPattern) {

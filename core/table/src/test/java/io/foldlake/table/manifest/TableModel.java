@@ -31,6 +31,7 @@ import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -62,6 +63,9 @@ final class TableModel {
   long changelogFloor;
   long epoch;
   long orphanFloor;
+
+  /** Whether the new runs of half of the snapshots name a changelog file. */
+  boolean hasUnflushedFiles;
 
   TableModel(long seed, LogLayout layout, Map<String, String> options) {
     this.layout = layout;
@@ -117,7 +121,11 @@ final class TableModel {
 
   /** Adds runs in shared files to some buckets, and merges runs, keeping some of their slices. */
   Attempt prepareAttempt() {
-    ObjectRef dataFile = putObject(ObjectRef.Kind.DATA);
+    ObjectRef dataFile =
+        putObject(
+            hasUnflushedFiles && random.nextBoolean()
+                ? ObjectRef.Kind.CHANGELOG
+                : ObjectRef.Kind.DATA);
     ObjectRef positionFile = putObject(ObjectRef.Kind.POSITIONS);
     List<BucketState> buckets = new ArrayList<>(history.getLast().buckets());
     List<BucketDelta> deltas = new ArrayList<>();
@@ -143,7 +151,10 @@ final class TableModel {
                     BitSet.valueOf(new long[] {0b101, 0, 1L << 40}),
                     random.nextInt(999)))
             .limit(random.nextInt(3))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (dataFile.isChangelog()) {
+      changelogFiles.add(ChangelogFile.of(dataFile, BitSet.valueOf(new long[] {0b111}), 1));
+    }
     var expected =
         new Expected(
             head.getTimestampMillis() + 10L * random.nextInt(3),

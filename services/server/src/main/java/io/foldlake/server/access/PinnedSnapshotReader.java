@@ -99,6 +99,11 @@ final class PinnedSnapshotReader implements SnapshotReader {
   }
 
   @Override
+  public int getDataFileBytes(ObjectRef file) {
+    return readFiles(() -> engine.getDataFileBytes(file));
+  }
+
+  @Override
   public DataFile openDataFile(ObjectRef file) {
     return readFiles(() -> engine.openDataFile(file));
   }

@@ -51,6 +51,9 @@ public interface SnapshotReader extends AutoCloseable {
   /** Opens a data file of the snapshot. */
   DataFile openDataFile(ObjectRef file);
 
+  /** Returns the size of the Parquet file that {@link #readFileRange} reads. */
+  int getDataFileBytes(ObjectRef file);
+
   /** Reads stored bytes of a data file of the snapshot. */
   ByteBuffer readFileRange(ObjectRef file, long offset, int length);
 

@@ -315,8 +315,9 @@ class CommitDelayScenarioTest {
     return held;
   }
 
-  private static boolean isDataCall(CallInterceptor.Call call, String methodPrefix) {
+  /** The rows of a small commit are in its changelog file. */
+  static boolean isDataCall(CallInterceptor.Call call, String methodPrefix) {
     return call.getMethodName().startsWith(methodPrefix)
-        && call.arguments[0].toString().endsWith(".parquet");
+        && call.arguments[0].toString().matches(".*\\.(parquet|changelog)");
   }
 }

@@ -69,8 +69,7 @@ class FailureCauseScenarioTest {
           scenario.commitRows(putRange(0, 20, "a"));
           scenario.cluster.cutPower();
           scenario.cluster.setInterceptor(call -> {
-            if (call.getMethodName().startsWith("read")
-                && call.arguments[0].toString().endsWith(".parquet")) {
+            if (CommitDelayScenarioTest.isDataCall(call, "read")) {
               call.node.getProcess().sleep(Duration.ofSeconds(3));
               throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no holder answers");
             }
@@ -114,9 +113,7 @@ class FailureCauseScenarioTest {
 
   private static void failDataReads(Scenario scenario, Predicate<SimulatedNode> isAffected) {
     scenario.cluster.setInterceptor(call -> {
-      if (call.getMethodName().startsWith("read")
-          && call.arguments[0].toString().endsWith(".parquet")
-          && isAffected.test(call.node)) {
+      if (CommitDelayScenarioTest.isDataCall(call, "read") && isAffected.test(call.node)) {
         throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no intact copy");
       }
       return call.invokeMethod();

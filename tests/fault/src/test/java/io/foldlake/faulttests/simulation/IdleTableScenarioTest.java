@@ -112,13 +112,12 @@ class IdleTableScenarioTest {
           scenario.callCoordinator((coordinator, tableId) ->
               coordinator.setConsumer(tableId, "reader", state.headSnapshotId()));
           scenario.sleepSeconds(13);
-          assertThat(countObjects(scenario, ".changelog")).isZero();
+          assertThat(countObjects(scenario, ".changelog")).as("the tag's unflushed file").isOne();
 
-          long dataFileCount = countObjects(scenario, ".parquet");
           scenario.callCoordinator(
               (coordinator, tableId) -> coordinator.deleteTag(tableId, "first", null));
           scenario.sleepSeconds(13);
-          assertThat(countObjects(scenario, ".parquet")).isLessThan(dataFileCount);
+          assertThat(countObjects(scenario, ".changelog")).isZero();
         });
   }
 
@@ -164,13 +163,15 @@ class IdleTableScenarioTest {
         Map.of("snapshot_retention", "1s", "changelog_retention", "40s"),
         scenario -> {
           scenario.commitRows(put(1, "a"));
-          waitUntilIdle(scenario);
-          TableState state = scenario.readState();
           String name =
               listObjects(scenario).stream()
                   .filter(each -> each.endsWith(".changelog"))
                   .findFirst()
                   .orElseThrow();
+          scenario.runTableTask(TableHandle::compactTable);
+          scenario.commitRows(put(2, "b"));
+          waitUntilIdle(scenario);
+          TableState state = scenario.readState();
           SimulatedNode node = scenario.cluster.chooseNode();
           scenario.cluster.callGateway(
               node,
@@ -188,7 +189,8 @@ class IdleTableScenarioTest {
               });
           assertThat(scenario.readState().term()).isEqualTo(state.term());
           scenario.cluster.waitUntil(
-              "the lost object has expired", () -> scenario.readState().changelogFloor() == 1);
+              "the lost object has expired",
+              () -> scenario.readState().changelogFloor() == state.headSnapshotId());
         });
   }
 }

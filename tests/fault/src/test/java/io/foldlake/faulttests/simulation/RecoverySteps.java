@@ -12,6 +12,7 @@ import io.foldlake.server.api.TableService;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The steps that the scenarios of lost and reverted coordinators share. */
 final class RecoverySteps {
@@ -58,7 +59,13 @@ final class RecoverySteps {
   }
 
   static <T> T callService(Scenario scenario, Function<TableService, T> request) {
-    return scenario.cluster.callGateway(scenario.cluster.chooseNode(), request);
+    SimulatedNode chosen = scenario.cluster.chooseNode();
+    SimulatedNode serving =
+        Stream.concat(Stream.of(chosen), scenario.cluster.getNodes().stream())
+            .filter(SimulatedNode::isServing)
+            .findFirst()
+            .orElse(chosen);
+    return scenario.cluster.callGateway(serving, request);
   }
 
   /** Adds three nodes and drains all others. Returns the added ones. */

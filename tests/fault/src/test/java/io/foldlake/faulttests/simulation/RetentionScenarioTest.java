@@ -42,7 +42,7 @@ class RetentionScenarioTest {
         SHORT_RETENTION,
         scenario -> {
           AtomicInteger deletionCount = new AtomicInteger();
-          overwriteAndCompact(scenario, 6);
+          overwriteAndCompact(scenario, 8);
           scenario.cluster.setInterceptor(call -> {
             if (!call.getMethodName().equals("delete")) {
               return call.invokeMethod();
