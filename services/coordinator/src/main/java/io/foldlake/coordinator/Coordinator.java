@@ -116,11 +116,8 @@ public interface Coordinator {
    */
   TableState getTable(String tableId);
 
-  /**
-   * Reads only the table's head, linearizably. {@code whileWaiting} runs on the calling thread once
-   * the request is sent, and must not block.
-   */
-  TableState.TableHead getHead(String tableId, Runnable whileWaiting);
+  /** Reads only the table's head, linearizably. */
+  TableState.TableHead getHead(String tableId);
 
   TableState getTableByName(String tableName);
 

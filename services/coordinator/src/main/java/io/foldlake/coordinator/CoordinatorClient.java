@@ -252,15 +252,8 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public TableState.TableHead getHead(String tableId, Runnable whileWaiting) {
-    TableState.TableHead head =
-        connection.callLeader(
-            CoordinatorProtocol.GET_HEAD,
-            leader ->
-                new ReadRequest(
-                    leader.term(), tableId, ViewDelta.NO_VERSION, findLocalTermReport(leader)),
-            READ_ATTEMPT_TIMEOUT,
-            whileWaiting);
+  public TableState.TableHead getHead(String tableId) {
+    TableState.TableHead head = readState(CoordinatorProtocol.GET_HEAD, tableId, _ -> ViewDelta.NO_VERSION);
     // getTable refuses an unconfirmed head.
     return head.unconfirmedReason() == null ? head : getTable(tableId).getHead();
   }

@@ -77,15 +77,6 @@ final class LeaderConnection {
    */
   <Q, R> R callLeader(
       RpcMethod<Q, R> method, Function<LeaderInfo, Q> createRequest, Duration firstAttemptTimeout) {
-    return callLeader(method, createRequest, firstAttemptTimeout, () -> {});
-  }
-
-  /** Also runs {@code whileWaiting}, which must not block, once the first attempt is sent. */
-  <Q, R> R callLeader(
-      RpcMethod<Q, R> method,
-      Function<LeaderInfo, Q> createRequest,
-      Duration firstAttemptTimeout,
-      Runnable whileWaiting) {
     Backoff backoff = new Backoff(scheduler, REQUEST_TIMEOUT);
     RetryBudget budget = scheduler.getRetryBudget();
     long attemptedTerm = -1;
@@ -106,14 +97,10 @@ final class LeaderConnection {
         scheduler.sleep(backoff.takeDelay());
         continue;
       }
-      boolean isFirstAttempt = attemptedTerm < 0;
       attemptedTerm = target.term();
       long startNanos = scheduler.getNanoTime();
       CompletableFuture<R> response =
           transport.call(target.address(), method, createRequest.apply(target), attemptTimeout);
-      if (isFirstAttempt) {
-        whileWaiting.run();
-      }
       if (!awaitResponse(response, target, backoff)) {
         continue;
       }

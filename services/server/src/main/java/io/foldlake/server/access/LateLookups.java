@@ -40,10 +40,7 @@ final class LateLookups {
   private final Consumer<Request> retry;
   private final Semaphore taskPermits = new Semaphore(MAX_TASK_COUNT);
 
-  /**
-   * {@code retry} repeats a request whose latest snapshot has expired, or whose batch was too
-   * large.
-   */
+  /** {@code retry} repeats a request whose batch was too large. */
   LateLookups(
       Scheduler scheduler,
       SnapshotResolver resolver,
@@ -104,8 +101,6 @@ final class LateLookups {
         replies = takeAnswers(replies.lookup, replies.late);
       }
     } catch (RuntimeException | OutOfMemoryError e) {
-      boolean isExpired =
-          e instanceof FoldlakeException error && error.getCode() == ErrorCode.SNAPSHOT_EXPIRED;
       boolean exceedsLimit =
           e instanceof FoldlakeException error && error.getCode() == ErrorCode.LIMIT_EXCEEDED;
       for (Member member : first.late) {
@@ -114,10 +109,6 @@ final class LateLookups {
             && !member.request.response().isDone()) {
           // The limit is that of one request, and the others can be another client's.
           retry.accept(member.request.withIsolation());
-        } else if (isExpired
-            && member.request.snapshotId() == null
-            && !member.request.response().isDone()) {
-          retry.accept(member.request);
         } else {
           member.request.response().completeExceptionally(e);
         }

@@ -10,24 +10,21 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the lookups of one table. Concurrent requests are combined, so that they share one read of
- * the head and one call to each owner. Thread-safe.
+ * Combines concurrent lookups of one table, so that they share one call to each owner. Thread-safe.
  *
  * <p>A batch costs several thread switches on every owner, far more than its keys. So while small
  * requests keep arriving, one task pauses between batches to collect them. The pause grows while
  * requests still arrive late in it, and otherwise shrinks to nothing, so that callers that wait for
- * their replies are not delayed. After a batch that called no other owner, it pauses only to bound
- * the coordinator's load. See journal/lookup-path.md.
+ * their replies are not delayed. There is no pause after a batch that called no other node. See journal/lookup-path.md.
  */
 final class LookupBatcher {
   private static final int MAX_BATCH_KEY_COUNT = 16_384;
-  private static final int SMALL_BATCH_KEY_COUNT = 256;
+  static final int SMALL_BATCH_KEY_COUNT = 256;
   private static final int MAX_CONCURRENCY = 16;
   private static final long MIN_PAUSE_NANOS = 250_000;
 
@@ -44,22 +41,17 @@ final class LookupBatcher {
 
   private static final long PAUSE_NANOS_PER_OWNER = 400_000;
 
-  /** Keeps the head reads of all busy owners together at about 3,000 a second. */
-  private static final long HEAD_READ_NANOS_PER_OWNER = 333_000;
-
   /** Small requests wait this long, or three typical batches, before another task serves them. */
   private static final long SLOW_BATCH_NANOS = 5_000_000;
 
   private final Scheduler scheduler;
-  private final SnapshotResolver resolver;
   private final LookupSnapshots snapshots;
   private final LookupRouter router;
   private final LateLookups lateLookups;
-  private final boolean readsHead;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
-  private volatile int calledOwnerCount;
+  private volatile int calledNodeCount;
   private long lastArrivalNanos;
   private long lastBatchNanos;
   private long pauseNanos;
@@ -70,35 +62,31 @@ final class LookupBatcher {
 
   /** A request that {@code isIsolated} is combined with no other. */
   record Request(
-      @Nullable Long snapshotId,
+      SnapshotSelector selector,
       RowBatch keyRows,
+      BooleanSupplier isAbandoned,
       CompletableFuture<TableHandle.LookupResponse> response,
       boolean isIsolated) {
     Request withIsolation() {
-      return new Request(snapshotId, keyRows, response, true);
+      return new Request(selector, keyRows, isAbandoned, response, true);
     }
   }
 
-  /**
-   * Without {@code readsHead}, the latest snapshot is the last one that the gateway has heard of.
-   */
   LookupBatcher(
       Scheduler scheduler,
       SnapshotResolver resolver,
       LookupSnapshots snapshots,
-      LookupRouter router,
-      boolean readsHead) {
+      LookupRouter router) {
     this.snapshots = snapshots;
-    this.readsHead = readsHead;
     this.scheduler = scheduler;
-    this.resolver = resolver;
     this.router = router;
     lateLookups = new LateLookups(scheduler, resolver, router, this::enqueueRequest);
   }
 
+  /** The future never completes if the request {@code isAbandoned} before its batch starts. */
   CompletableFuture<TableHandle.LookupResponse> lookUpRows(
-      @Nullable Long snapshotId, RowBatch keyRows) {
-    Request request = new Request(snapshotId, keyRows, new CompletableFuture<>(), false);
+      SnapshotSelector selector, RowBatch keyRows, BooleanSupplier isAbandoned) {
+    Request request = new Request(selector, keyRows, isAbandoned, new CompletableFuture<>(), false);
     enqueueRequest(request);
     return request.response();
   }
@@ -132,7 +120,7 @@ final class LookupBatcher {
 
   private boolean hasSufficientRequests() {
     return requests.size()
-            >= Math.max(SUFFICIENT_REQUEST_COUNT, REQUESTS_PER_OWNER * calledOwnerCount)
+            >= Math.max(SUFFICIENT_REQUEST_COUNT, REQUESTS_PER_OWNER * calledNodeCount)
         || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
   }
 
@@ -149,7 +137,7 @@ final class LookupBatcher {
    * retains its rows. Returns whether it served a small batch.
    */
   private boolean tryServeBatch(List<Request> batch) {
-    batch.removeIf(request -> request.response().isCancelled());
+    batch.removeIf(request -> request.isAbandoned().getAsBoolean());
     if (batch.isEmpty()) {
       return false;
     }
@@ -178,20 +166,10 @@ final class LookupBatcher {
     CompletableFuture<Void> signal = new CompletableFuture<>();
     long durationNanos;
     synchronized (this) {
-      if (pauseNanos == 0 || pauseSignal != null || hasSufficientRequests()) {
+      if (pauseNanos == 0 || calledNodeCount == 0 || pauseSignal != null || hasSufficientRequests()) {
         return;
       }
-      // Clients send single keys to all owners, whose batches each cost the coordinator a read.
-      long headReadDelayNanos =
-          readsHead
-              ? lastBatchNanos
-                  + HEAD_READ_NANOS_PER_OWNER * router.getOwnerCount()
-                  - scheduler.getNanoTime()
-              : 0;
-      durationNanos = Math.max(calledOwnerCount == 0 ? 0 : pauseNanos, headReadDelayNanos);
-      if (durationNanos < MIN_PAUSE_NANOS) {
-        return;
-      }
+      durationNanos = pauseNanos;
       pauseSignal = signal;
     }
     long startNanos = scheduler.getNanoTime();
@@ -205,7 +183,7 @@ final class LookupBatcher {
               Math.min(
                   2 * durationNanos,
                   Math.max(
-                      Math.max(PAUSE_LIMIT_NANOS, PAUSE_NANOS_PER_OWNER * calledOwnerCount),
+                      Math.max(PAUSE_LIMIT_NANOS, PAUSE_NANOS_PER_OWNER * calledNodeCount),
                       typicalBatchNanos));
         } else {
           pauseNanos = durationNanos / 2 < MIN_PAUSE_NANOS ? 0 : durationNanos / 2;
@@ -224,8 +202,7 @@ final class LookupBatcher {
             || (keyCount + requests.getFirst().keyRows().rowCount() <= MAX_BATCH_KEY_COUNT
                 && !batch.getFirst().isIsolated()
                 && !requests.getFirst().isIsolated()
-                && Objects.equals(
-                    batch.getFirst().snapshotId(), requests.getFirst().snapshotId())))) {
+                && batch.getFirst().selector().equals(requests.getFirst().selector())))) {
       keyCount += requests.getFirst().keyRows().rowCount();
       batch.add(requests.removeFirst());
     }
@@ -240,20 +217,17 @@ final class LookupBatcher {
 
   /** Completes the requests and returns their key count. */
   private int serveBatch(List<Request> batch) {
-    Long snapshotId = batch.getFirst().snapshotId();
+    SnapshotSelector selector = batch.getFirst().selector();
     List<RowBatch> keyBatches = new ArrayList<>(batch.size());
     batch.forEach(request -> keyBatches.add(request.keyRows()));
     RowBatch keyRows = RowBatch.concatenateBatches(keyBatches);
     long startNanos = scheduler.getNanoTime();
-    LateLookups.Replies replies =
-        snapshotId == null
-            ? resolver.retryLatest(() -> findRows(null, keyRows, batch))
-            : findRows(snapshotId, keyRows, batch);
+    LateLookups.Replies replies = findRows(snapshots.resolveSnapshot(selector), keyRows, batch);
     if (keyRows.rowCount() < SMALL_BATCH_KEY_COUNT) {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
 
-    calledOwnerCount = router.countRemoteCalls(replies.lookup());
+    calledNodeCount = router.countRemoteCalls(replies.lookup()) + (selector instanceof SnapshotSelector.ById ? 1 : 0);
     lateLookups.sendReplies(replies);
 
     return keyRows.rowCount();
@@ -270,40 +244,19 @@ final class LookupBatcher {
     typicalBatchNanos += (sampleNanos - typicalBatchNanos) / 8;
     if (requests.isEmpty()) {
       pauseNanos = batch.size() == 1 ? 0 : pauseNanos;
-    } else if (!Objects.equals(requests.getFirst().snapshotId(), batch.getFirst().snapshotId())) {
+    } else if (requests.getFirst().selector() instanceof SnapshotSelector.ById next && !next.equals(batch.getFirst().selector())) {
       pauseNanos = 0;
     } else {
       pauseNanos = Math.max(pauseNanos, Math.max(MIN_PAUSE_NANOS, typicalBatchNanos / 2));
     }
   }
 
-  /**
-   * For a small batch, the keys are looked up in the last known head while the linearizable read of
-   * the head is under way. The answers count only if that read returns the same snapshot.
-   */
   private LateLookups.Replies findRows(
-      @Nullable Long snapshotId, RowBatch keyRows, List<Request> batch) {
-    AtomicReference<LookupRouter.@Nullable StartedLookup> guess = new AtomicReference<>();
-    LookupSnapshot snapshot;
-    if (snapshotId != null) {
-      snapshot = snapshots.readSnapshot(snapshotId);
-    } else if (readsHead) {
-      snapshot = snapshots.readHead(() -> guess.set(startSpeculativeLookup(keyRows)));
-    } else {
-      snapshot = snapshots.resolveKnownHead();
-    }
-    LookupRouter.StartedLookup speculative = guess.get();
+      LookupSnapshot snapshot, RowBatch keyRows, List<Request> batch) {
     Runnable release = router.reserveRows(snapshot, keyRows.rowCount());
     LateLookups.Replies replies;
     try {
-      LookupRouter.StartedLookup lookup =
-          speculative != null
-                  && speculative
-                      .snapshot()
-                      .versions()
-                      .hasManifest(snapshot.versions().manifestName())
-              ? speculative
-              : router.startLookup(snapshot, keyRows);
+      LookupRouter.StartedLookup lookup = router.startLookup(snapshot, keyRows);
       replies =
           lateLookups.collectReplies(
               lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
@@ -317,13 +270,5 @@ final class LookupBatcher {
                 batch.stream().map(Request::response).toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> release.run());
     return replies;
-  }
-
-  private LookupRouter.@Nullable StartedLookup startSpeculativeLookup(RowBatch keyRows) {
-    LookupSnapshot known =
-        keyRows.rowCount() < SMALL_BATCH_KEY_COUNT ? snapshots.findKnownHead() : null;
-    return known == null || router.needsReservation(known, keyRows.rowCount())
-        ? null
-        : router.startLookup(known, keyRows);
   }
 }

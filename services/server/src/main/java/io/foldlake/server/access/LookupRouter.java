@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -300,6 +301,11 @@ final class LookupRouter {
         }
       }
     }
+  }
+
+  /** Returns whether this node owns the buckets of all {@code keyRows}. */
+  boolean ownsKeys(LookupSnapshot snapshot, RowBatch keyRows) {
+    return partitionKeys(snapshot.definition(), keyRows).keySet().equals(Set.of(context.getLocalNodeId()));
   }
 
   /** Returns the number of other nodes that {@code lookup} calls. */

@@ -35,22 +35,25 @@ final class LookupSnapshots {
     this.resolver = resolver;
   }
 
-  /** Returns the latest head that this gateway has heard of. */
-  LookupSnapshot resolveKnownHead() {
-    return resolveHead(headTracker.getHead());
-  }
-
-  /** As {@link #resolveKnownHead}, or null if that would block. */
+  /** Returns the latest head that this gateway has heard of, or null if that would block. */
   @Nullable LookupSnapshot findKnownHead() {
-    return NonBlocking.tryRun(this::resolveKnownHead);
+    return NonBlocking.tryRun(() -> resolveHead(headTracker.getHead()));
   }
 
-  /** See {@link SnapshotResolver#readHeadPosition}. */
-  LookupSnapshot readHead(Runnable whileWaiting) {
-    return resolveHead(resolver.readHeadPosition(whileWaiting));
+  /** Reads the head linearizably. */
+  LookupSnapshot readHead() {
+    return resolveHead(resolver.readHeadPosition());
   }
 
-  LookupSnapshot readSnapshot(long snapshotId) {
+  LookupSnapshot resolveSnapshot(SnapshotSelector selector) {
+    return switch (selector) {
+      case SnapshotSelector.ById(long snapshotId) -> readSnapshot(snapshotId);
+      case SnapshotSelector.LastKnown() -> resolveHead(headTracker.getHead());
+      case SnapshotSelector.Resolved(LookupSnapshot snapshot) -> snapshot;
+    };
+  }
+
+  private LookupSnapshot readSnapshot(long snapshotId) {
     TableState state = resolver.readState();
     resolver.checkSnapshotRetained(state, snapshotId);
     if (snapshotId == state.headSnapshotId()) {

@@ -94,9 +94,9 @@ final class SnapshotResolver {
                     head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
   }
 
-  /** Reads the head linearizably. {@code whileWaiting} runs meanwhile, and must not block. */
-  HeadTracker.KnownHead readHeadPosition(Runnable whileWaiting) {
-    TableState.TableHead head = coordinator.getHead(table.tableId(), whileWaiting);
+  /** Reads the head linearizably. */
+  HeadTracker.KnownHead readHeadPosition() {
+    TableState.TableHead head = coordinator.getHead(table.tableId());
     headTracker.observeHead(head.snapshotId(), head.manifestName());
     return new HeadTracker.KnownHead(head.snapshotId(), head.manifestName());
   }
@@ -109,17 +109,26 @@ final class SnapshotResolver {
       try {
         return read.get();
       } catch (FoldlakeException e) {
-        if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
-          throw e;
-        }
-        if (readCount == HEAD_READ_LIMIT) {
-          throw new FoldlakeException(
-              ErrorCode.TEMPORARILY_REFUSED,
-              "the latest snapshot keeps expiring before it is read: " + e.getDetail(),
-              e);
-        }
+        if (!shouldRetry(e, readCount)) {
+ throw e;
+ }
       }
     }
+  }
+
+  /** Returns whether the latest snapshot has expired. Throws if that has happened too often. */
+  static boolean shouldRetry(Throwable failure, int readCount) {
+    if (!(failure instanceof FoldlakeException error)
+        || error.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+      return false;
+    }
+    if (readCount == HEAD_READ_LIMIT) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the latest snapshot keeps expiring before it is read: " + error.getDetail(),
+          error);
+    }
+ return true;
   }
 
   /** Returns the snapshot with that id, or the head for null. */
