@@ -1,4 +1,4 @@
-"""Commits and lookups go to the gateways that the cluster names, and to any other if those fail."""
+"""Commits go to the gateways that the cluster names, and to any other if those fail."""
 
 import json
 import time

@@ -1,4 +1,4 @@
-"""Where the commits and lookups of a table go best. It is only a hint: any gateway serves any request."""
+"""Where the commits of a table go best. It is only a hint: any gateway serves any request."""
 
 from __future__ import annotations
 
@@ -20,21 +20,13 @@ class TableLocator:
         self._pool = pool
         self._request = request
         self._seed = random.getrandbits(64)
-        self._lookup_nodes: Sequence[str] = ()
         self._commit_nodes: Sequence[str] = ()
-        self._needs_lookup_nodes = False
         self._next_refresh_time: float | None = None
 
     def find_commit_endpoint(self) -> str | None:
         """Return a healthy gateway of those that the cluster prefers for small commits, or None for any."""
         self._start_refresh_if_due()
         return next(filter(None, map(self._pool.nodes.find_endpoint, self._commit_nodes)), None)
-
-    def list_lookup_nodes(self) -> Sequence[str]:
-        """Return the node id for the lookups of each bucket, or none if they are unknown."""
-        self._needs_lookup_nodes = True
-        self._start_refresh_if_due()
-        return self._lookup_nodes
 
     def _start_refresh_if_due(self) -> None:
         now = time.monotonic()
@@ -49,12 +41,8 @@ class TableLocator:
         reply = self._pool.try_action("locate_buckets", self._request)
         if reply is None:
             return
-        relays = {relay["owner"]: relay["node"] for relay in reply.get("relays", []) if relay["lookups"]}
-        self._lookup_nodes = [relays.get(owner, owner) for owner in reply["bucket_owners"]]
         # Rendezvous hashing keeps most writers on their gateway when the list changes.
         self._commit_nodes = sorted(
             reply["commit_gateways"], key=lambda node_id: hash(f"{self._seed}{node_id}")
         )
-        self._pool.nodes.check_nodes(
-            {*self._commit_nodes[:2], *(self._lookup_nodes if self._needs_lookup_nodes else ())}
-        )
+        self._pool.nodes.check_nodes(self._commit_nodes[:2])

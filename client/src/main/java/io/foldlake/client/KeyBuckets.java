@@ -26,33 +26,33 @@ final class KeyBuckets {
 
   private KeyBuckets() {}
 
-  /** Returns the bucket of the first row, or -1 if that has no key in a known encoding. */
-  static int findBucket(VectorSchemaRoot keys, List<String> primaryKey, int bucketCount) {
+  /** Returns the bucket of {@code row}, or -1 if that has no key in a known encoding. */
+  static int findBucket(VectorSchemaRoot keys, int row, List<String> primaryKey, int bucketCount) {
     ByteArrayOutputStream encoding = new ByteArrayOutputStream();
     for (int index = 0; index < primaryKey.size(); index++) {
       FieldVector vector = keys.getVector(primaryKey.get(index));
-      if (vector == null || vector.isNull(0) || vector.getField().getDictionary() != null) {
+      if (vector == null || vector.isNull(row) || vector.getField().getDictionary() != null) {
         return -1;
       }
-      Long number = findNumber(vector);
+      Long number = findNumber(vector, row);
       if (number != null && primaryKey.size() == 1) {
         return KeyHash.getBucket(KeyHash.hashLong(number), bucketCount);
       } else if (number != null) {
         encoding.writeBytes(
             ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array());
       } else if (vector instanceof DecimalVector decimals) {
-        BigInteger unscaled = decimals.getObject(0).unscaledValue();
+        BigInteger unscaled = decimals.getObject(row).unscaledValue();
         encoding.writeBytes(
             ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(unscaled.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE)
                 .putLong(unscaled.longValue())
                 .array());
       } else if (vector instanceof UuidVector uuids) {
-        byte[] bytes = uuids.getUnderlyingVector().getObject(0);
+        byte[] bytes = uuids.getUnderlyingVector().getObject(row);
         bytes[0] ^= Byte.MIN_VALUE;
         encoding.writeBytes(bytes);
       } else if (vector instanceof VariableWidthFieldVector values) {
-        writeBytes(values.get(0), index == primaryKey.size() - 1, encoding);
+        writeBytes(values.get(row), index == primaryKey.size() - 1, encoding);
       } else {
         return -1;
       }
@@ -61,20 +61,20 @@ final class KeyBuckets {
         KeyHash.hashBytes(encoding.toByteArray(), 0, encoding.size()), bucketCount);
   }
 
-  private static @Nullable Long findNumber(FieldVector vector) {
+  private static @Nullable Long findNumber(FieldVector vector, int row) {
     if (vector instanceof BaseIntVector integers) {
-      return integers.getValueAsLong(0);
+      return integers.getValueAsLong(row);
     } else if (vector instanceof TimeStampVector timestamps) {
-      return timestamps.get(0);
+      return timestamps.get(row);
     } else if (vector instanceof TimeMicroVector times) {
-      return times.get(0);
+      return times.get(row);
     } else if (vector instanceof DateDayVector dates) {
-      return (long) dates.get(0);
+      return (long) dates.get(row);
     } else if (vector instanceof BitVector booleans) {
-      return (long) booleans.get(0);
+      return (long) booleans.get(row);
     } else if (vector instanceof DecimalVector decimals
         && decimals.getPrecision() <= MAX_LONG_DECIMAL_PRECISION) {
-      return decimals.getObject(0).unscaledValue().longValue();
+      return decimals.getObject(row).unscaledValue().longValue();
     }
     return null;
   }

@@ -18,9 +18,9 @@ import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up rows by primary key on long-lived exchanges, each with up to 64 requests in flight. A
- * single key goes to the node that owns it. Unless it is given a snapshot or a minimum, a lookup
- * sees every commit acknowledged before it began.
+ * Looks up rows by primary key on long-lived exchanges, each with up to 64 requests in flight. Keys
+ * that have one owner go to that node. Unless it is given a snapshot or a minimum, a lookup sees
+ * every commit acknowledged before it began.
  *
  * <p>Thread-safe. Callbacks of the futures must not wait for the session.
  */
@@ -130,13 +130,22 @@ public final class LookupSession implements AutoCloseable {
     return exchanges.computeIfAbsent(route, Exchange::new);
   }
 
-  /** Several keys need one snapshot of several owners, which a gateway provides. */
-  private synchronized @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
-    List<String> owners =
-        keys.getRowCount() == 1 ? locator.getLocations(null).lookupNodes() : List.of();
-    int bucket =
-        owners.isEmpty() ? -1 : KeyBuckets.findBucket(keys, table.getPrimaryKey(), owners.size());
-    return bucket < 0 ? null : table.getPool().findConnectedGateway(owners.get(bucket));
+  /** Returns null for keys of several owners: they need one snapshot, which a gateway provides. */
+  private @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
+    List<String> owners = listOwners();
+    String commonOwner = null;
+    for (int row = 0; row < keys.getRowCount() && !owners.isEmpty(); row++) {
+      int bucket = KeyBuckets.findBucket(keys, row, table.getPrimaryKey(), owners.size());
+      if (bucket < 0 || (row > 0 && !owners.get(bucket).equals(commonOwner))) {
+        return null;
+      }
+      commonOwner = owners.get(bucket);
+    }
+    return commonOwner == null ? null : table.getPool().findConnectedGateway(commonOwner);
+  }
+
+  private synchronized List<String> listOwners() {
+    return locator.getLocations(null).lookupNodes();
   }
 
   /** Waits for the lookups in flight and ends the exchanges. */

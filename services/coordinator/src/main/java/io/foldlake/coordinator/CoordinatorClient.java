@@ -253,7 +253,8 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState.TableHead getHead(String tableId) {
-    TableState.TableHead head = readState(CoordinatorProtocol.GET_HEAD, tableId, _ -> ViewDelta.NO_VERSION);
+    TableState.TableHead head =
+        readState(CoordinatorProtocol.GET_HEAD, tableId, _ -> ViewDelta.NO_VERSION);
     // getTable refuses an unconfirmed head.
     return head.unconfirmedReason() == null ? head : getTable(tableId).getHead();
   }

@@ -10,6 +10,7 @@ import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.Filter;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.NodeStatistics;
 import io.foldlake.client.ScanRequest;
@@ -317,7 +318,7 @@ class OwnerRoutingTest {
     }
   }
 
-  /** Looks up the keys of each owner, as the server's scan of its buckets returns them. */
+  /** Looks up the keys of each owner, from a scan of its buckets, singly and in one batch. */
   private boolean areLookupsDirect(Table table, LookupSession session) {
     List<String> owners = table.describeTable().bucketOwners();
     for (String owner : Set.copyOf(owners)) {
@@ -338,7 +339,17 @@ class OwnerRoutingTest {
         }
       }
       Runnable lookUpKeys =
-          () -> keys.forEach(key -> assertThat(session.lookUpRow(key)).isPresent());
+          () -> {
+            keys.forEach(key -> assertThat(session.lookUpRow(key)).isPresent());
+            try (VectorSchemaRoot batch =
+                    ArrowValues.createBatch(
+                        table.getKeySchema(),
+                        keys.stream().map(List::of).toList(),
+                        client.getAllocator());
+                LookupResult result = session.lookUpRows(batch)) {
+              assertThat(result.rows().getRowCount()).isEqualTo(keys.size());
+            }
+          };
       if (!Set.of(owner)
           .containsAll(measureCounter("gateway_looked_up_keys", lookUpKeys).keySet())) {
         return false;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * interval grows while requests still arrive late in it, and otherwise shrinks, so that callers
  * that wait for their replies are hardly delayed. See journal/strict-lookups.md.
  */
-final class HeadReader {
+final class HeadReader<T> {
   private static final long MIN_INTERVAL_NANOS = 250_000;
   private static final double GROWTH_FACTOR = 2;
   private static final double DECAY_FACTOR = 0.75;
@@ -25,7 +25,7 @@ final class HeadReader {
   private static final long INTERVAL_NANOS_PER_OWNER = 333_000;
 
   private final Scheduler scheduler;
-  private final Supplier<LookupSnapshot> read;
+  private final Supplier<T> read;
   private final IntSupplier ownerCount;
 
   /** The read that has callers and has not started. */
@@ -40,12 +40,12 @@ final class HeadReader {
   /** Ends the current or next pause early. */
   private CompletableFuture<Void> urgencySignal = new CompletableFuture<>();
 
-  private static final class Round {
-    final CompletableFuture<LookupSnapshot> head = new CompletableFuture<>();
+  private final class Round {
+    final CompletableFuture<T> head = new CompletableFuture<>();
     int requestCount;
   }
 
-  HeadReader(Scheduler scheduler, Supplier<LookupSnapshot> read, IntSupplier ownerCount) {
+  HeadReader(Scheduler scheduler, Supplier<T> read, IntSupplier ownerCount) {
     this.scheduler = scheduler;
     this.read = read;
     this.ownerCount = ownerCount;
@@ -55,7 +55,7 @@ final class HeadReader {
    * The future is shared, so it must not be cancelled. A request that {@code isUrgent} waits for no
    * interval.
    */
-  CompletableFuture<LookupSnapshot> requestHead(boolean isUrgent) {
+  CompletableFuture<T> requestHead(boolean isUrgent) {
     long nowNanos = scheduler.getNanoTime();
     Round round;
     CompletableFuture<Void> signal;
@@ -97,9 +97,9 @@ final class HeadReader {
   }
 
   /** Returns the action that completes {@code head}. */
-  private Runnable readHead(CompletableFuture<LookupSnapshot> head) {
+  private Runnable readHead(CompletableFuture<T> head) {
     try {
-      LookupSnapshot snapshot = read.get();
+      T snapshot = read.get();
       return () -> head.complete(snapshot);
     } catch (RuntimeException | OutOfMemoryError e) {
       return () -> head.completeExceptionally(e);
@@ -116,7 +116,8 @@ final class HeadReader {
 
   private void pauseUntil(long endNanos) {
     long durationNanos = endNanos - scheduler.getNanoTime();
-    if (durationNanos >= MIN_INTERVAL_NANOS && !scheduler.await(getUrgencySignal(), Duration.ofNanos(durationNanos))) {
+    if (durationNanos >= MIN_INTERVAL_NANOS
+        && !scheduler.await(getUrgencySignal(), Duration.ofNanos(durationNanos))) {
       scaleInterval(hasRequestAfter(endNanos - durationNanos / 2) ? GROWTH_FACTOR : DECAY_FACTOR);
     }
   }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch costs several thread switches on every owner, far more than its keys. So while small
  * requests keep arriving, one task pauses between batches to collect them. The pause grows while
  * requests still arrive late in it, and otherwise shrinks to nothing, so that callers that wait for
- * their replies are not delayed. There is no pause after a batch that called no other node. See journal/lookup-path.md.
+ * their replies are not delayed. There is no pause after a batch that called no other node. See
+ * journal/lookup-path.md.
  */
 final class LookupBatcher {
   private static final int MAX_BATCH_KEY_COUNT = 16_384;
@@ -166,7 +167,10 @@ final class LookupBatcher {
     CompletableFuture<Void> signal = new CompletableFuture<>();
     long durationNanos;
     synchronized (this) {
-      if (pauseNanos == 0 || calledNodeCount == 0 || pauseSignal != null || hasSufficientRequests()) {
+      if (pauseNanos == 0
+          || calledNodeCount == 0
+          || pauseSignal != null
+          || hasSufficientRequests()) {
         return;
       }
       durationNanos = pauseNanos;
@@ -227,7 +231,9 @@ final class LookupBatcher {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
 
-    calledNodeCount = router.countRemoteCalls(replies.lookup()) + (selector instanceof SnapshotSelector.ById ? 1 : 0);
+    calledNodeCount =
+        router.countRemoteCalls(replies.lookup())
+            + (selector instanceof SnapshotSelector.ById ? 1 : 0);
     lateLookups.sendReplies(replies);
 
     return keyRows.rowCount();
@@ -244,7 +250,8 @@ final class LookupBatcher {
     typicalBatchNanos += (sampleNanos - typicalBatchNanos) / 8;
     if (requests.isEmpty()) {
       pauseNanos = batch.size() == 1 ? 0 : pauseNanos;
-    } else if (requests.getFirst().selector() instanceof SnapshotSelector.ById next && !next.equals(batch.getFirst().selector())) {
+    } else if (requests.getFirst().selector() instanceof SnapshotSelector.ById next
+        && !next.equals(batch.getFirst().selector())) {
       pauseNanos = 0;
     } else {
       pauseNanos = Math.max(pauseNanos, Math.max(MIN_PAUSE_NANOS, typicalBatchNanos / 2));

@@ -305,7 +305,9 @@ final class LookupRouter {
 
   /** Returns whether this node owns the buckets of all {@code keyRows}. */
   boolean ownsKeys(LookupSnapshot snapshot, RowBatch keyRows) {
-    return partitionKeys(snapshot.definition(), keyRows).keySet().equals(Set.of(context.getLocalNodeId()));
+    return partitionKeys(snapshot.definition(), keyRows)
+        .keySet()
+        .equals(Set.of(context.getLocalNodeId()));
   }
 
   /** Returns the number of other nodes that {@code lookup} calls. */

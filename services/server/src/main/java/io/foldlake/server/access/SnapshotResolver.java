@@ -110,8 +110,8 @@ final class SnapshotResolver {
         return read.get();
       } catch (FoldlakeException e) {
         if (!shouldRetry(e, readCount)) {
- throw e;
- }
+          throw e;
+        }
       }
     }
   }
@@ -128,7 +128,7 @@ final class SnapshotResolver {
           "the latest snapshot keeps expiring before it is read: " + error.getDetail(),
           error);
     }
- return true;
+    return true;
   }
 
   /** Returns the snapshot with that id, or the head for null. */

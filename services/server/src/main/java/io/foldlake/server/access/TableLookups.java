@@ -25,7 +25,7 @@ final class TableLookups {
   private final ServerCounters counters;
   private final LookupSnapshots snapshots;
   private final LookupRouter router;
-  private final HeadReader headReader;
+  private final HeadReader<LookupSnapshot> headReader;
   private final LookupBatcher headLookups;
 
   /** Separate, so that no other lookup waits behind their calls to the coordinator. */
@@ -48,7 +48,7 @@ final class TableLookups {
     this.counters = counters;
     snapshots = new LookupSnapshots(scheduler, table, headTracker, resolver);
     router = new LookupRouter(context, table, channel);
-    headReader = new HeadReader(scheduler, snapshots::readHead, router::getOwnerCount);
+    headReader = new HeadReader<>(scheduler, snapshots::readHead, router::getOwnerCount);
     headLookups = new LookupBatcher(scheduler, resolver, snapshots, router);
     snapshotLookups = new LookupBatcher(scheduler, resolver, snapshots, router);
   }
@@ -119,8 +119,9 @@ final class TableLookups {
     // The known head is taken first, so that it cannot be later than the head that is read.
     LookupSnapshot known = isSmall ? snapshots.findKnownHead() : null;
     CompletableFuture<LookupSnapshot> latest = headReader.requestHead(!isSmall);
-    if (known == null || known.versions().meanRowBytes() * keyCount > MAX_SPECULATIVE_BYTES
- || (keyCount == 1 && router.ownsKeys(known, lookup.keyRows()))) {
+    if (known == null
+        || known.versions().meanRowBytes() * keyCount > MAX_SPECULATIVE_BYTES
+        || (keyCount == 1 && router.ownsKeys(known, lookup.keyRows()))) {
       return retryIfExpired(
           lookup, readCount, latest.thenCompose(head -> lookUpInHead(lookup, head)));
     }
@@ -143,7 +144,9 @@ final class TableLookups {
   private CompletableFuture<LookupResponse> retryIfExpired(
       Lookup lookup, int readCount, CompletableFuture<LookupResponse> response) {
     return response.exceptionallyCompose(failure ->
-      SnapshotResolver.shouldRetry(Futures.unwrapFailure(failure), readCount) ? lookUpLatestRows(lookup, readCount + 1) : response);
+        SnapshotResolver.shouldRetry(Futures.unwrapFailure(failure), readCount)
+            ? lookUpLatestRows(lookup, readCount + 1)
+            : response);
   }
 
   /** Does not block. A single key whose row is cached on this node needs no thread switch. */

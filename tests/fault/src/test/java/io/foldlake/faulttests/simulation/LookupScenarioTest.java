@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,39 @@ class LookupScenarioTest {
           assertThat(hasMinSnapshot ? handle.lookUpRecent(missedId) : handle.lookUpLatest())
               .isEqualTo("missed");
           assertThat(reads).isNotEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharesNoHeadReadThatBeganBeforeTheLookup(boolean isOwner) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          Handle follower = openFollowingHandle(scenario);
+          Handle handle =
+              isOwner ? Handle.openHandle(scenario, scenario.findCommitter()) : follower;
+          assertThat(handle.lookUpLatest()).isEqualTo("old");
+          CompletableFuture<Void> hasRead = new CompletableFuture<>();
+          CompletableFuture<Void> release = new CompletableFuture<>();
+          scenario.interceptNextCall(
+              "getHead",
+              call -> {
+                Object head = call.invokeMethod();
+                hasRead.complete(null);
+                release.join();
+                return head;
+              });
+
+          var earlier = scenario.cluster.getClient().submit(handle::lookUpLatest);
+          hasRead.join();
+          commitValue(scenario, "new");
+          var later = scenario.cluster.getClient().submit(handle::lookUpLatest);
+          scenario.cluster.getClient().sleep(Duration.ofMillis(50));
+          release.complete(null);
+
+          assertThat(earlier.join()).isEqualTo("old");
+          assertThat(later.join()).isEqualTo("new");
         });
   }
 
