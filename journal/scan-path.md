@@ -43,6 +43,25 @@ on a fast network card. The Java client asks for it unless the gateway has a loo
 A filter `key = value` read all 256 buckets in 28 to 35 ms (16 million rows). The gateway now hashes the key and reads one: 15 ms on
 8 million rows, so the two figures are not strictly comparable.
 
+## Filters on packed codes
+
+The periodic query of `dunmore` filters one status and sums a decimal. A third of its time went to listing the live rows, unpacking every code and compacting that list.
+The deletion vector and the dictionary filters now work on one bitmap, from which only the matching rows are listed. One node with 30 million rows in 4 buckets,
+restarted for each build, on a busy machine; ns of its scan threads for each row, in three windows of 12 queries:
+
+| Build, in the order of the runs | ns a row |
+|---|---|
+| Before | 6.0, 5.9, 5.6 |
+| A bitmap, one lookup for each code, and two deltas for each load | 5.2, 4.9, 4.9 |
+| Also one lookup for up to four codes (`CodeFilter`) | 3.7, 3.1, 3.7 |
+| Before | 6.0, 6.7, 5.9 |
+| All changes | 3.8, 3.9, 3.9 |
+| Before | 5.6, 5.8, 6.9 |
+| All changes | 4.3, 3.8, 3.9 |
+
+Reading and checking the pages now takes 30%, the decimal's deltas 23%, the filter 11%, and the union of deleted positions 8%. Parquet has no
+frame-of-reference encoding, so every delta is summed although an eighth of the rows match.
+
 ## Changelog readers
 
 In a profile at 150,000 changes a second, 40 live readers took about 6.5% of the servers' 2.9 cores, or 1.3 µs a change;

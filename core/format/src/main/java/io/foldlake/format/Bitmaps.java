@@ -41,6 +41,19 @@ public final class Bitmaps {
     return (bitCount & 63) == 0 ? count : count + Long.bitCount(bits[bitCount >>> 6] << -bitCount);
   }
 
+  /** Writes the index of each set bit into {@code output}, and returns their number. */
+  public static int listSetBits(long[] bits, int[] output) {
+    int count = 0;
+    for (int word = 0; word < bits.length; word++) {
+      long remaining = bits[word];
+      for (int end = count + Long.bitCount(remaining); count < end; count++) {
+        output[count] = word * Long.SIZE + Long.numberOfTrailingZeros(remaining);
+        remaining &= remaining - 1;
+      }
+    }
+    return count;
+  }
+
   /** Returns {@code validity}, or null if none of its {@code rowCount} rows is null. */
   public static long @Nullable [] normalizeValidity(long @Nullable [] validity, int rowCount) {
     return validity == null || countBits(validity, rowCount) == rowCount ? null : validity;

@@ -117,7 +117,17 @@ final class BitPacking {
       int to) {
     long mask = (1L << bitWidth) - 1;
     int bitOffset = firstIndex * bitWidth;
-    for (int index = from; index < to; index++, bitOffset += bitWidth) {
+    int index = from;
+    if (2 * bitWidth <= MAX_BIT_WIDTH) {
+      for (; index < to - 1; index += 2, bitOffset += 2 * bitWidth) {
+        long bits = getBits(data, start, bitOffset);
+        value += minDelta + (bits & mask);
+        values[index] = value;
+        value += minDelta + ((bits >>> bitWidth) & mask);
+        values[index + 1] = value;
+      }
+    }
+    for (; index < to; index++, bitOffset += bitWidth) {
       value += minDelta + (getBits(data, start, bitOffset) & mask);
       values[index] = value;
     }

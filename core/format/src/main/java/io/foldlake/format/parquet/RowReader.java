@@ -41,8 +41,7 @@ public final class RowReader {
   private int pageCount;
   private long[] codes = new long[0];
 
-  /** For each filter, by dictionary code, 1 if the entry matches. */
-  private final IdentityHashMap<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
+  private final IdentityHashMap<ColumnFilter, CodeFilter> codeFilters = new IdentityHashMap<>(2);
 
   private @Nullable StringNumbering lastNumbering;
   private long[] numbersByCode = new long[0];
@@ -80,36 +79,33 @@ public final class RowReader {
 
   /**
    * Applies a filter on this reader's only column to the dictionary instead of the values, and
-   * removes the rows that do not match from a selection as in {@link #readSelectedRows}. Returns
-   * the number of remaining rows, or -1 if the caller must filter the values.
+   * clears the bits of the rows that do not match. Bit 0 of {@code selection} is {@code fromRow}.
+   * Returns false if the caller must filter the values.
    */
-  public int filterByDictionary(
-      ColumnFilter filter, int fromRow, int toRow, int[] selectedRows, int selectedCount) {
+  public boolean filterByDictionary(ColumnFilter filter, int fromRow, int toRow, long[] selection) {
     ColumnLayout layout = collectCodedPages(fromRow, toRow);
     if (layout == null) {
-      return -1;
+      return false;
     }
-    byte[] matches = matchesByFilter.get(filter);
-    if (matches == null) {
+    CodeFilter codeFilter = codeFilters.get(filter);
+    if (codeFilter == null) {
       Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
       if (dictionary.getEntryCount() > toRow - fromRow) {
-        return -1;
+        return false;
       }
-      matches = dictionary.matchEntries(filter);
-      matchesByFilter.put(filter, matches);
+      codeFilter = new CodeFilter(dictionary.matchEntries(filter));
+      codeFilters.put(filter, codeFilter);
     }
-    long[] rowCodes = readCodes(layout, toRow - fromRow);
-    int matchCount = 0;
     try {
-      for (int index = 0; index < selectedCount; index++) {
-        int row = selectedRows[index];
-        selectedRows[matchCount] = row;
-        matchCount += matches[(int) rowCodes[row]];
+      for (int index = 0, from = 0; index < pageCount; index++) {
+        int to = from + toIndexes[index] - fromIndexes[index];
+        codeFilter.filterCodes(pages[index], fromIndexes[index], selection, from, to);
+        from = to;
       }
     } catch (IndexOutOfBoundsException e) {
       throw new CorruptFileException(fileName, e);
     }
-    return matchCount;
+    return true;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.format.Bitmaps;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
@@ -111,13 +112,15 @@ class RowSelectionTest {
       int[] expected = selected.clone();
       Column values = rows.sliceRows(7, 7 + RANGE_ROW_COUNT).columns().get(1);
       int expectedCount = filter.filterRows(values, expected, expected.length);
-      int count =
-          reader.filterByDictionary(filter, 7, 7 + RANGE_ROW_COUNT, selected, selected.length);
-      assertThat(Arrays.copyOf(selected, count)).isEqualTo(Arrays.copyOf(expected, expectedCount));
+      BitSet bits = new BitSet();
+      Arrays.stream(selected).forEach(bits::set);
+      long[] selection = Arrays.copyOf(bits.toLongArray(), Bitmaps.getWordCount(RANGE_ROW_COUNT));
+      assertThat(reader.filterByDictionary(filter, 7, 7 + RANGE_ROW_COUNT, selection)).isTrue();
+      assertThat(BitSet.valueOf(selection).stream().toArray())
+          .isEqualTo(Arrays.copyOf(expected, expectedCount));
       assertThat(
-              reader.filterByDictionary(
-                  filter, ROW_COUNT - RANGE_ROW_COUNT, ROW_COUNT, selected, count))
-          .isEqualTo(-1);
+              reader.filterByDictionary(filter, ROW_COUNT - RANGE_ROW_COUNT, ROW_COUNT, selection))
+          .isFalse();
     }
   }
 }

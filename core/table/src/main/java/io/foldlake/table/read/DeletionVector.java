@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+import io.foldlake.format.Bitmaps;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,15 +28,16 @@ public final class DeletionVector {
    * returns their number.
    */
   public int selectLiveRows(int from, int to, int[] output) {
-    int liveCount = 0;
-    for (int row = from; row < to; ) {
-      int end = Math.min(to, (row | 63) + 1);
-      long liveBits = row >>> 6 < words.length ? ~words[row >>> 6] : -1L;
-      for (; row < end; row++) {
-        output[liveCount] = row - from;
-        liveCount += (int) (liveBits >>> row) & 1;
-      }
+    return Bitmaps.listSetBits(computeLiveBits(from, to), output);
+  }
+
+  /** Returns a bitmap of the live rows of {@code [from, to)}, whose bit 0 is {@code from}. */
+  long[] computeLiveBits(int from, int to) {
+    long[] bits = Bitmaps.allocateBits(to - from);
+    Bitmaps.copyBits(words, from, bits, 0, Math.min(to, words.length * Long.SIZE) - from);
+    for (int word = 0; word < bits.length; word++) {
+      bits[word] ^= -1L >>> Math.max(0, (word + 1) * Long.SIZE - (to - from));
     }
-    return liveCount;
+    return bits;
   }
 }

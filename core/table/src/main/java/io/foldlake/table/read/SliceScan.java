@@ -2,6 +2,7 @@ package io.foldlake.table.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.format.Bitmaps;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnFilter;
@@ -96,7 +97,17 @@ final class SliceScan {
 
   private @Nullable RowBatch readMatchingRows(
       int from, int to, Map<Integer, ? extends StringNumbering> numberings) {
-    int selectedCount = deletionVector.selectLiveRows(from, to, selectedRows);
+    long[] selection = deletionVector.computeLiveBits(from, to);
+    boolean[] isApplied = new boolean[filters.size()];
+    for (int index = 0;
+        index < filters.size() && resident == null && Bitmaps.countBits(selection, to - from) > 0;
+        index++) {
+      isApplied[index] =
+          getReader(filterColumnIndexes[index])
+              .filterByDictionary(
+                  filters.get(index), slice.firstRow() + from, slice.firstRow() + to, selection);
+    }
+    int selectedCount = Bitmaps.listSetBits(selection, selectedRows);
     if (resident != null) {
       for (int index = 0; index < selectedCount; index++) {
         selectedRows[index] += slice.firstRow() + from;
@@ -104,23 +115,10 @@ final class SliceScan {
     }
     @Nullable Column[] decodedColumns = new Column[readers.length];
     for (int index = 0; index < filters.size() && selectedCount > 0; index++) {
-      ColumnFilter filter = filters.get(index);
-      int columnIndex = filterColumnIndexes[index];
-      int matchCount =
-          resident != null
-              ? -1
-              : getReader(columnIndex)
-                  .filterByDictionary(
-                      filter,
-                      slice.firstRow() + from,
-                      slice.firstRow() + to,
-                      selectedRows,
-                      selectedCount);
-      selectedCount =
-          matchCount >= 0
-              ? matchCount
-              : filter.filterRows(
-                  readColumn(columnIndex, from, to, decodedColumns), selectedRows, selectedCount);
+      if (!isApplied[index]) {
+        Column column = readColumn(filterColumnIndexes[index], from, to, decodedColumns);
+        selectedCount = filters.get(index).filterRows(column, selectedRows, selectedCount);
+      }
     }
     if (selectedCount == 0) {
       return null;
