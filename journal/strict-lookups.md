@@ -19,7 +19,11 @@ of the rows, and checked each reply's snapshot and one column. CPU is thread tim
 2. **`HeadReader`.** The read of the head left the batch. A lookup joins the next read when it arrives, and each local key is searched by itself afterwards, so only
    cold keys wait for cold keys. Remote keys are still looked up meanwhile. The reads' interval adapts: the earlier rule could hold two callers that wait for their replies for the whole interval.
 
-RESULTS
+| Build, one run each | 6,000 a second: µs; p50, p99 (ms) | 1,200 a second |
+|---|---|---|
+| Before | 171; 6.4, 46 | 623; 1.3, 9.8 |
+| Change 1 | 210; 3.4, 35 | 706; 1.4, 10.5 |
+| Both, with keys searched on arrival | 204; 2.6, 23 | 505; 0.9, 7.7 |
 
 ## Where the time goes
 
