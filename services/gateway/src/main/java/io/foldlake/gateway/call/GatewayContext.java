@@ -5,7 +5,6 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the calls of one gateway share.
@@ -34,12 +33,7 @@ public record GatewayContext(
 
   /** Throws TABLE_NOT_FOUND if another table can have issued the request's {@code snapshot_id}. */
   public static void checkSnapshotId(TableHandle table, JsonRequest request) {
-    checkSnapshotId(table, request, request.findSnapshotId("snapshot_id"));
-  }
-
-  /** The same for another {@code snapshotId} of the request's call. */
-  public static void checkSnapshotId(
-      TableHandle table, JsonRequest request, @Nullable Long snapshotId) {
+    Long snapshotId = request.findSnapshotId("snapshot_id");
     if (snapshotId != null && request.findString("table_id") == null) {
       table.readHead().state().checkPosition(null, snapshotId);
     }

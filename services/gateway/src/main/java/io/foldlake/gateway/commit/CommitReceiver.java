@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.gateway.arrow.RowDecoder;
 import io.foldlake.gateway.call.CallListener;
@@ -64,9 +65,12 @@ public final class CommitReceiver implements CallListener {
   private final @Nullable String writerId;
   private final @Nullable Long writerEpoch;
 
-  /** The base of the commits whose own metadata has none. */
-  private final JsonRequest request;
+  /**
+   * Without a {@code table_id}, it tells which bases a former table of the name can have issued.
+   */
+  private final @Nullable TableState namedTableState;
 
+  /** The base of the commits whose own metadata has none. */
   private final @Nullable Long defaultBaseSnapshotId;
 
   private RowDecoder decoder;
@@ -115,8 +119,8 @@ public final class CommitReceiver implements CallListener {
       nextReplySequence = sequence;
     }
     this.table = context.openTable(call, request);
-    this.request = request;
-    GatewayContext.checkSnapshotId(table, request, defaultBaseSnapshotId);
+    this.namedTableState = request.findString("table_id") == null ? table.readState() : null;
+    checkBaseSnapshotId(defaultBaseSnapshotId);
     this.tableName = request.getName("table");
     this.call = call;
     this.isStream = isStream;
@@ -131,6 +135,12 @@ public final class CommitReceiver implements CallListener {
     this.builder = beginCommit(definition);
     if (isStream) {
       call.allowInlineEvents(MAX_INLINE_BYTES);
+    }
+  }
+
+  private void checkBaseSnapshotId(@Nullable Long snapshotId) {
+    if (snapshotId != null && namedTableState != null) {
+      namedTableState.checkPosition(null, snapshotId);
     }
   }
 
@@ -335,7 +345,7 @@ public final class CommitReceiver implements CallListener {
         }
         return false;
       }
-      GatewayContext.checkSnapshotId(table, request, markerBaseId);
+      checkBaseSnapshotId(markerBaseId);
       sourcePosition = position;
       baseSnapshotId = markerBaseId == null ? defaultBaseSnapshotId : markerBaseId;
       lastCommitMetadata = metadata;
