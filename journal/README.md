@@ -45,6 +45,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [A restore beside running writers](exact-restore.md)
 - [Positions of a dropped table](recreated-tables.md)
 - [Resumable bootstraps, and renames](follow-and-rename.md)
+- [Rescaling](rescaling.md)
 
 ## Reads and delivery
 

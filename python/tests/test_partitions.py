@@ -233,7 +233,7 @@ def test_returns_to_one_stream_for_small_commits(busy_table, opened_assignments,
         snapshots.extend(itertools.islice(stream, snapshot_id - snapshots[-1].snapshot_id))
         return opened_assignments[-1]
 
-    wait_until(lambda: commit_and_get_last_assignment() == (None, None))
+    wait_until(lambda: commit_and_get_last_assignment() == planner.Assignment(None, None))
     end = snapshots[-1].snapshot_id
     assert concatenate_rows(snapshots, start, end).equals(read_single_stream(busy_table, start, end))
 

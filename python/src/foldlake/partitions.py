@@ -20,7 +20,11 @@ class _Partition:
         self, table: TableReference, fields: Mapping[str, Any], assignment: Assignment, position: int
     ) -> None:
         self._table = table
-        self._fields = {**fields, "first_buckets": assignment.first_buckets}
+        self._fields = {
+            **fields,
+            "first_buckets": assignment.first_buckets,
+            "first_bucket_count": assignment.bucket_count,
+        }
         self._assignment = assignment
         self._position = position
         self._call_count = 0

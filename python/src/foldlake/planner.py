@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import math
 import threading
 import time
@@ -21,6 +20,7 @@ class Assignment(NamedTuple):
 
     endpoint: str | None
     first_buckets: tuple[int, ...] | None
+    bucket_count: int | None = None
 
 
 class PartitionPlanner:
@@ -51,11 +51,13 @@ class PartitionPlanner:
             groups[endpoint] = groups.get(endpoint, ()) + buckets
         if not any(groups):
             return [Assignment(None, None)]
-        return list(itertools.starmap(Assignment, groups.items()))
+        bucket_count = sum(map(len, groups.values()))
+        return [Assignment(endpoint, buckets, bucket_count) for endpoint, buckets in groups.items()]
 
     def _refresh_owners(self, position: int) -> None:
         pool = self._table.pool
-        if reply := pool.try_action("locate_buckets", self._table.encode_request(after_snapshot_id=position)):
+        request = self._table.encode_request(after_snapshot_id=position, current=True)
+        if reply := pool.try_action("locate_buckets", request):
             groups = self._group_buckets(reply["bucket_owners"] if reply["partitioned"] else [])
             pool.nodes.check_nodes(groups)
             self._buckets_by_owner = groups
@@ -65,8 +67,12 @@ class PartitionPlanner:
 
     def _group_buckets(self, owners: Sequence[str]) -> dict[str, tuple[int, ...]]:
         """Give the buckets of an owner without selected ones to another, since owners can change."""
-        selected = range(len(owners)) if self._selected_buckets is None else set(self._selected_buckets)
-        needed = list(dict.fromkeys(owner for bucket, owner in enumerate(owners) if bucket in selected))
+        initial_count = self._table.bucket_count
+        selected = range(initial_count) if self._selected_buckets is None else set(self._selected_buckets)
+        split_factor = len(owners) // initial_count
+        needed = list(
+            dict.fromkeys(owner for bucket, owner in enumerate(owners) if bucket // split_factor in selected)
+        )
         groups: dict[str, list[int]] = {owner: [] for owner in needed}
         for bucket, owner in enumerate(owners if needed else []):
             groups[owner if owner in groups else needed[0]].append(bucket)

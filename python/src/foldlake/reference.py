@@ -27,7 +27,7 @@ class TableReference:
 
     @cached_property
     def locator(self) -> TableLocator:
-        return TableLocator(self.pool, self.encode_request())
+        return TableLocator(self.pool, self.encode_request(current=True))
 
     def encode_request(self, **fields: Any) -> bytes:
         return encode_request({"table": self.name, "table_id": self.table_id, **fields})

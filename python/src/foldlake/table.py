@@ -311,6 +311,10 @@ class Table:
             for name, value in reply.items()
         }
 
+    def rescale_table(self, bucket_count: int) -> None:
+        """Raise the bucket count by a power of two, and return when done. After a failure, call it again."""
+        self._reference.run_action("rescale_table", bucket_count=bucket_count)
+
     def rename_table(self, new_name: str) -> Table:
         """Return the table under a name that no table had. Users of the former one get TABLE_NOT_FOUND."""
         count = self.describe_table()["rename_count"]

@@ -58,7 +58,8 @@ final class BucketLocator {
       nextRefreshNanos = requestNanos + refreshInterval.toNanos();
       refresh =
           pool.tryAction(
-                  "locate_buckets", table.encodeRequest("after_snapshot_id", afterSnapshotId))
+                  "locate_buckets",
+                  table.encodeRequest("after_snapshot_id", afterSnapshotId, "current", true))
               .thenAccept(reply -> reply.ifPresent(this::updateLocations));
     }
     return locations;

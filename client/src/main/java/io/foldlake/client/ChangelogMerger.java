@@ -38,7 +38,9 @@ final class ChangelogMerger implements AutoCloseable {
     this.tickets = tickets;
     position = request.afterSnapshotId();
     locator = new BucketLocator(table, LOCATION_REFRESH_INTERVAL);
-    planner = new PartitionPlanner(request.buckets(), table.getPool()::findNodeGateway);
+    planner =
+        new PartitionPlanner(
+            request.buckets(), table.getBucketCount(), table.getPool()::findNodeGateway);
   }
 
   /** Waits until the request is accepted, and returns the schema of the first batch. */

@@ -14,14 +14,18 @@ final class ChangelogPartition implements AutoCloseable {
    *
    * @param gateway null for any
    * @param firstBuckets the ascending first buckets of the files; null for all files
+   * @param bucketCount among which they are numbered
    */
-  record Assignment(@Nullable Gateway gateway, @Nullable List<Integer> firstBuckets) {
-    static final Assignment ALL_FILES = new Assignment(null, null);
+  record Assignment(
+      @Nullable Gateway gateway,
+      @Nullable List<Integer> firstBuckets,
+      @Nullable Integer bucketCount) {
+    static final Assignment ALL_FILES = new Assignment(null, null, null);
   }
 
   /** Returns the ticket of a stream that begins after a snapshot. */
   interface TicketEncoder {
-    byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets);
+    byte[] encodeTicket(long afterSnapshotId, Assignment assignment);
   }
 
   private final Assignment assignment;
@@ -41,10 +45,7 @@ final class ChangelogPartition implements AutoCloseable {
     nextFirstBucket = getLeastFirstBucket();
     stream =
         new ResumableStream(
-            pool,
-            partitionCount,
-            true,
-            unused -> tickets.encodeTicket(position, assignment.firstBuckets()));
+            pool, partitionCount, true, unused -> tickets.encodeTicket(position, assignment));
     stream.startAttempt(
         assignment.gateway() != null ? assignment.gateway() : pool.selectGateway(null));
   }

@@ -3,7 +3,6 @@ package io.foldlake.client;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -63,14 +62,16 @@ public final class ChangelogReader implements AutoCloseable {
     }
   }
 
-  private byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets) {
+  private byte[] encodeTicket(long afterSnapshotId, ChangelogPartition.Assignment assignment) {
     return table.encodeRequest(
         "op",
         "changes",
         "after_snapshot_id",
         afterSnapshotId,
         "first_buckets",
-        firstBuckets,
+        assignment.firstBuckets(),
+        "first_bucket_count",
+        assignment.bucketCount(),
         "end_snapshot_id",
         request.endSnapshotId(),
         "columns",

@@ -29,7 +29,12 @@ public final class FoldlakeClient implements AutoCloseable {
   /** A late attempt of these changes no rows, and cannot undo a later request that was applied. */
   private static final List<String> INTERRUPTIBLE_ACTIONS =
       List.of(
-          "run_maintenance", "set_consumer", "delete_consumer", "pin_snapshot", "unpin_snapshot");
+          "run_maintenance",
+          "rescale_table",
+          "set_consumer",
+          "delete_consumer",
+          "pin_snapshot",
+          "unpin_snapshot");
 
   private static final long DISCOVERY_TIMEOUT_MILLIS = 2000;
 

@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import io.foldlake.client.ChangelogPartition.Assignment;
+import io.foldlake.common.BucketNumbers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Divides the changelog files of a reader among the gateways of the nodes that write them. */
 final class PartitionPlanner {
   private final @Nullable Set<Integer> selectedBuckets;
+  private final int initialBucketCount;
   private final Function<String, @Nullable Gateway> findGateway;
 
   // The inputs and the result of the last plan, since they rarely change between two snapshots.
@@ -23,10 +25,13 @@ final class PartitionPlanner {
   private Map<String, Optional<Gateway>> gateways = Map.of();
   private List<Assignment> assignments = List.of(Assignment.ALL_FILES);
 
-  /** {@code selectedBuckets} is null for all. */
+  /** {@code selectedBuckets} is null for all, and else among {@code initialBucketCount}. */
   PartitionPlanner(
-      @Nullable List<Integer> selectedBuckets, Function<String, @Nullable Gateway> findGateway) {
+      @Nullable List<Integer> selectedBuckets,
+      int initialBucketCount,
+      Function<String, @Nullable Gateway> findGateway) {
     this.selectedBuckets = selectedBuckets == null ? null : new HashSet<>(selectedBuckets);
+    this.initialBucketCount = initialBucketCount;
     this.findGateway = findGateway;
   }
 
@@ -41,7 +46,10 @@ final class PartitionPlanner {
     if (hasNewOwners) {
       selectedOwners =
           IntStream.range(0, owners.size())
-              .filter(bucket -> selectedBuckets == null || selectedBuckets.contains(bucket))
+              .filter(bucket ->
+                  selectedBuckets == null
+                      || selectedBuckets.contains(
+                          BucketNumbers.convertBucket(bucket, owners.size(), initialBucketCount)))
               .mapToObj(owners::get)
               .distinct()
               .toList();
@@ -70,7 +78,7 @@ final class PartitionPlanner {
           .add(bucket);
     }
     return groups.entrySet().stream()
-        .map(group -> new Assignment(group.getKey().orElse(null), group.getValue()))
+        .map(group -> new Assignment(group.getKey().orElse(null), group.getValue(), owners.size()))
         .toList();
   }
 }

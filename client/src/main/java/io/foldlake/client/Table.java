@@ -67,6 +67,7 @@ public final class Table {
     return definition.primaryKey();
   }
 
+  /** Returns the count of the table's creation, by which requests number buckets. */
   public int getBucketCount() {
     return definition.bucketCount();
   }
@@ -473,6 +474,15 @@ public final class Table {
     runAction("run_maintenance", "task", "compact");
   }
 
+  /**
+   * Raises the number of buckets to {@code bucketCount}, the current one times a power of two, and
+   * returns when all rows are rewritten. Writers and readers continue. After a failure, call it
+   * again.
+   */
+  public void rescaleTable(int bucketCount) {
+    runAction("rescale_table", "bucket_count", bucketCount);
+  }
+
   /** Deletes what retention and consumers no longer need, and returns when that is done. */
   public void expireSnapshots() {
     runAction("run_maintenance", "task", "expire");
@@ -529,10 +539,18 @@ public final class Table {
             getPool(), FlightMethod.DO_ACTION, Gateway.encodeAction("drop_table", request), true));
   }
 
-  /** Returns the node id of each bucket's owner, or an empty list if they are unknown. */
+  /** Returns the node id of each current bucket's owner, or an empty list if they are unknown. */
   List<String> getRecentBucketOwners() {
-    if (System.nanoTime() - describedNanos > MAX_OWNERS_AGE_NANOS) {
-      bucketOwners = describeTable().bucketOwners();
+    if (System.nanoTime() - describedNanos > MAX_OWNERS_AGE_NANOS
+        || (definition.currentBucketCount() > getBucketCount()
+            && bucketOwners.size() == getBucketCount())) {
+      TableDescription description = describeTable();
+      bucketOwners =
+          description.currentBucketCount() > description.bucketCount()
+              ? Json.convertList(
+                  runAction("locate_buckets", "current", true).required("bucket_owners"),
+                  String.class)
+              : description.bucketOwners();
       describedNanos = System.nanoTime();
     }
     return Objects.requireNonNullElse(bucketOwners, List.of());

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param earliestAfterSnapshotId the oldest position from which the changelog can be read
  * @param maxSortedRunCount the sorted runs of the bucket that has the most
  * @param storedRowCount the rows in data files, deleted ones included
+ * @param bucketCount the count at the table's creation, by which requests and {@code bucketOwners}
+ *     number buckets
+ * @param currentBucketCount the count after any {@link Table#rescaleTable}
  * @param schemaSnapshotId the snapshot that introduced {@code columns}
  * @param maxDroppedSnapshotId no former table of this name issued a higher snapshot id
  */
@@ -28,6 +31,7 @@ public record TableDescription(
     long storedRowCount,
     long dataBytes,
     int bucketCount,
+    int currentBucketCount,
     List<String> primaryKey,
     List<ColumnDescription> columns,
     Map<String, String> options,

@@ -3,6 +3,7 @@ package io.foldlake.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
@@ -43,6 +44,9 @@ public final class TableScanner implements AutoCloseable {
   private @Nullable Long snapshotId;
   private int nextSplitIndex;
 
+  /** The count among which the splits number their buckets. */
+  private int bucketCount;
+
   TableScanner(Table table, ScanRequest request, Content content) {
     this.content = content;
     this.table = table;
@@ -69,11 +73,17 @@ public final class TableScanner implements AutoCloseable {
 
   private void openSplits() {
     snapshotId = table.resolveOptionalPosition(request.snapshot());
+    List<String> owners =
+        table.getPool().hasSeveralNodes() ? table.getRecentBucketOwners() : List.of();
+    // Only the latest snapshot is known to have all buckets of a rescaled table.
+    boolean usesCurrentBuckets = snapshotId == null && request.buckets() == null;
+    bucketCount = Math.max(table.getBucketCount(), usesCurrentBuckets ? owners.size() : 0);
     List<Integer> buckets =
         request.buckets() != null
             ? request.buckets().stream().distinct().sorted().toList()
-            : IntStream.range(0, table.getBucketCount()).boxed().toList();
-    for (Map.Entry<@Nullable Gateway, List<Integer>> group : groupBuckets(buckets).entrySet()) {
+            : IntStream.range(0, bucketCount).boxed().toList();
+    for (Map.Entry<@Nullable Gateway, List<Integer>> group :
+        groupBuckets(buckets, BucketNumbers.convertOwners(owners, bucketCount)).entrySet()) {
       List<Integer> members = group.getValue();
       int splitCount =
           Math.max(
@@ -99,10 +109,9 @@ public final class TableScanner implements AutoCloseable {
    * Groups buckets by the gateway on their owner, which has their recent rows in memory and usually
    * their files on disk. The key null stands for any gateway.
    */
-  private Map<@Nullable Gateway, List<Integer>> groupBuckets(List<Integer> buckets) {
+  private Map<@Nullable Gateway, List<Integer>> groupBuckets(
+      List<Integer> buckets, List<String> owners) {
     Map<@Nullable Gateway, List<Integer>> groups = new LinkedHashMap<>();
-    List<String> owners =
-        table.getPool().hasSeveralNodes() ? table.getRecentBucketOwners() : List.of();
     if (owners.isEmpty()
         || buckets.isEmpty()
         || buckets.get(0) < 0
@@ -250,6 +259,8 @@ public final class TableScanner implements AutoCloseable {
           request.filters().isEmpty()
               ? null
               : request.filters().stream().map(Filter::encodeFilter).toList(),
+          "bucket_count",
+          bucketCount == table.getBucketCount() ? null : bucketCount,
           "buckets",
           remainingBuckets);
     }

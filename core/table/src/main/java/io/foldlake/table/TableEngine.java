@@ -14,6 +14,7 @@ import io.foldlake.table.condition.Vote;
 import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
@@ -329,8 +330,8 @@ public final class TableEngine {
 
   /** See {@link Tombstones#lookUpVersions}. */
   public Tombstones.Versions lookUpTombstones(
-      TableDefinition definition, BucketState bucket, RowBatch keyRows) {
-    return Tombstones.lookUpVersions(sliceStore, internDefinition(definition), bucket, keyRows);
+      TableDefinition definition, IntFunction<BucketState> buckets, RowBatch keyRows) {
+    return Tombstones.lookUpVersions(sliceStore, internDefinition(definition), buckets, keyRows);
   }
 
   /** See {@link Tombstones#scanDeletedKeys}. */
@@ -360,14 +361,19 @@ public final class TableEngine {
   }
 
   /**
-   * Returns the deleted rows of a slice of {@code bucket}, counted from its first row. Never modify
-   * the result.
+   * Returns the deleted and foreign rows of a slice of {@code bucket}, counted from its first row.
+   * Never modify the result.
    */
-  public RoaringBitmap readDeletedRows(BucketState bucket, int runIndex, Slice slice) {
+  public RoaringBitmap readDeletedRows(
+      TableDefinition definition, BucketState bucket, int runIndex, Slice slice) {
     // Only the slice's own run and newer ones can mark its rows.
     List<SortedRun> runs = bucket.runs().subList(runIndex, bucket.runs().size());
-    return DeletedPositions.computeDeletionVector(
-        positionStore.loadPositions(runs), SliceId.of(slice));
+    return SliceKeys.addForeignRows(
+        sliceStore,
+        internDefinition(definition).schema(),
+        slice,
+        DeletedPositions.computeDeletionVector(
+            positionStore.loadPositions(runs), SliceId.of(slice)));
   }
 
   public DataFile openDataFile(ObjectRef file) {

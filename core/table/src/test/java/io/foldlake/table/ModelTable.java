@@ -23,11 +23,13 @@ import io.foldlake.table.TableEngine.PrepareBase;
 import io.foldlake.table.TableEngine.PrepareResult;
 import io.foldlake.table.TableEngine.PreparedChunk;
 import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.BucketSplits;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.metadata.WriteMode;
@@ -131,17 +133,11 @@ final class ModelTable {
             hasExtraColumn ? extras.prependColumn(core) : core,
             bucketCount,
             TableOptions.parseOptions(options));
-    KeyColumn keys =
-        KeyColumn.encodeKeys(
-            definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
-    keyBuckets =
-        Arrays.stream(keys.computeHashes())
-            .mapToInt(hash -> KeyHash.getBucket(hash, bucketCount))
-            .toArray();
+
+    keyBuckets = new int[keyCount];
     keyRanks = new int[keyCount];
-    int[] keyOrder = keys.sortRows(keyBuckets);
+    rankKeys();
     for (int rank = 0; rank < keyCount; rank++) {
-      keyRanks[keyOrder[rank]] = rank;
       keyNumbers.put(makeComparable(keyShape.createKey(rank)), rank);
     }
     assertThat(keyNumbers).hasSize(keyCount);
@@ -152,6 +148,31 @@ final class ModelTable {
                 .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
                 .toList(),
             Map.of()));
+  }
+
+  private void rankKeys() {
+    KeyColumn keys =
+        KeyColumn.encodeKeys(
+            definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
+    long[] hashes = keys.computeHashes();
+    Arrays.setAll(keyBuckets, key -> KeyHash.getBucket(hashes[key], definition.bucketCount()));
+    int[] keyOrder = keys.sortRows(keyBuckets);
+    for (int rank = 0; rank < keyCount; rank++) {
+      keyRanks[keyOrder[rank]] = rank;
+    }
+  }
+
+  /** Publishes a snapshot that doubles the bucket count. */
+  void splitBuckets() {
+    definition =
+        TableAlteration.createSplit(definition.bucketCount())
+            .applyTo(definition, history.size(), 0);
+    history.add(
+        new Version(
+            definition,
+            BucketSplits.splitStates(getHead().buckets(), definition.bucketCount()),
+            getHead().values()));
+    rankKeys();
   }
 
   static Write put(int key, long value) {
@@ -398,8 +419,14 @@ final class ModelTable {
                       assertThat(scanned.put(write.key(), write.value()))
                           .as("second row of a key")
                           .isNull()));
-      assertThat(bucket.liveRowCount()).isEqualTo(scanned.size() - previousSize);
+      if (bucket.hasSharedSlices()) {
+        assertThat(bucket.liveRowCount()).isGreaterThanOrEqualTo(scanned.size() - previousSize);
+      } else {
+        assertThat(bucket.liveRowCount()).isEqualTo(scanned.size() - previousSize);
+      }
     }
+    assertThat(version.buckets().stream().mapToLong(BucketState::getCountedRows).sum())
+        .isEqualTo(scanned.size());
     assertThat(scanned).isEqualTo(version.values());
     // Descending key numbers, with the first ones repeated.
     int[] requestKeys =

@@ -75,6 +75,20 @@ final class TableEnginePropertyTest {
     history.runSteps();
   }
 
+  @ParameterizedTest
+  @MethodSource("listMergeSeeds")
+  void matchesModelWhileBucketsAreSplit(int seed) {
+    MergeModel.Variant[] variants = MergeModel.Variant.values();
+    MergeModel model =
+        seed % 2 == 0
+            ? null
+            : new MergeModel(variants[seed / 2 % variants.length], new SplittableRandom(-seed));
+    RandomHistory history = new RandomHistory(seed, seed % 4 == 0, model);
+    history.hasEarlyCommits = true;
+    history.remainingSplitCount = 3;
+    history.runSteps();
+  }
+
   private static final class RandomHistory {
     private final SplittableRandom random;
     private final Scheduler scheduler;
@@ -94,6 +108,7 @@ final class TableEnginePropertyTest {
     private int ownerIndex;
     private boolean isInTask;
     private boolean hasEarlyCommits;
+    private int remainingSplitCount;
 
     RandomHistory(int seed, boolean altersColumns, MergeModel mergeModel) {
       this.altersColumns = altersColumns;
@@ -235,6 +250,11 @@ final class TableEnginePropertyTest {
       if (altersColumns && random.nextInt(4) == 0) {
         // Planned compactions keep their schema. The committer discards early chunks.
         table.alterTable(nextValue, random);
+        earlyChunks = List.of();
+      }
+      if (remainingSplitCount > 0 && random.nextInt(20) == 0) {
+        remainingSplitCount--;
+        table.splitBuckets();
         earlyChunks = List.of();
       }
       attempts.clear();

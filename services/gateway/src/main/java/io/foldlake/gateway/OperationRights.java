@@ -70,6 +70,7 @@ final class OperationRights {
           entry("restore_table", TABLE_ADMIN),
           entry("import_writers", TABLE_ADMIN),
           entry("run_maintenance", TABLE_ADMIN),
+          entry("rescale_table", TABLE_ADMIN),
           entry("release_iceberg_pins", TABLE_ADMIN),
           entry("create_table", TABLE_ADMIN),
           entry("alter_table", TABLE_ADMIN),

@@ -22,15 +22,15 @@ record ExportedFile(ObjectRef object, int rowCount, List<LiveSlice> slices) {
 
   /**
    * Returns the file's superseded rows, its tombstones, and all rows of slices that compaction has
-   * replaced.
+   * replaced. Several buckets can have rows in one slice.
    */
   RoaringBitmap computeMaskedRows(SnapshotReader reader) {
     RoaringBitmap maskedRows = RoaringBitmap.bitmapOfRange(0, rowCount);
     for (LiveSlice live : slices) {
       Slice slice = live.slice();
       RoaringBitmap deletedRows = reader.readDeletedRows(live.bucket(), live.runIndex(), slice);
-      maskedRows.remove(slice.firstRow(), (long) slice.firstRow() + slice.rowCount());
-      maskedRows.or(RoaringBitmap.addOffset(deletedRows, slice.firstRow()));
+      RoaringBitmap liveRows = RoaringBitmap.flip(deletedRows, 0L, slice.rowCount());
+      maskedRows.andNot(RoaringBitmap.addOffset(liveRows, slice.firstRow()));
     }
     return maskedRows;
   }

@@ -57,7 +57,6 @@ record ExportedSnapshot(
   }
 
   long countMaskedRows() {
-    return countStoredRows()
-        - reader.getSnapshot().getBuckets().stream().mapToLong(BucketState::liveRowCount).sum();
+    return countStoredRows() - reader.getSnapshot().countLiveRows();
   }
 }

@@ -332,6 +332,25 @@ final class Diagnosis {
     }
     content.consumers().forEach(consumer -> checkConsumer(table.name(), consumer));
     checkPins(table);
+    checkBucketCount(table.name(), content);
+  }
+
+  private void checkBucketCount(String tableName, ClusterReport.TableContent content) {
+    int workerCount = countLiveNodes(NodeRole.WORKER);
+    int neededCount =
+        BucketAdvice.computeNeededCount(content.bucketCount(), content.dataBytes(), workerCount);
+    if (neededCount > content.bucketCount()) {
+      addProblem(
+          Code.TOO_FEW_BUCKETS,
+          "Table \"%s\" has %d buckets of %d MiB each for %d workers. More buckets spread its work and shorten its merges."
+              .formatted(
+                  tableName,
+                  content.bucketCount(),
+                  (content.dataBytes() / content.bucketCount()) >> 20,
+                  workerCount),
+          "Writers and readers continue while you run:",
+          formatCommand("table rescale --bucket-count " + neededCount, tableName));
+    }
   }
 
   private void checkPins(ClusterReport.Table table) {

@@ -56,6 +56,7 @@ record Problem(
     CONSUMER_LAGGING(Severity.WARNING),
     COMMITS_DELAYED(Severity.INFO),
     SNAPSHOTS_PINNED(Severity.INFO),
+    TOO_FEW_BUCKETS(Severity.INFO),
     NODE_DRAINING(Severity.INFO),
     NODE_DRAINED(Severity.INFO);
 

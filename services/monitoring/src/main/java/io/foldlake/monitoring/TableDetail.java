@@ -1,6 +1,7 @@
 package io.foldlake.monitoring;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
@@ -56,7 +57,7 @@ record TableDetail(
         definition.options().getPacedSortedRuns(),
         definition.options().maxSortedRuns(),
         head.snapshot().getBuckets().stream().mapToInt(bucket -> bucket.runs().size()).toArray(),
-        table.getBucketOwners(),
+        BucketNumbers.convertOwners(table.getBucketOwners(), head.snapshot().getBuckets().size()),
         readRecentSnapshots(table, head),
         head.state().tags(),
         head.state().committerNodeId() == null,

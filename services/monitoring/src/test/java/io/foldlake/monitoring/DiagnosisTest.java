@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiagnosisTest {
   private static final long NOW_MILLIS = 1_000_000;
@@ -59,6 +61,33 @@ class DiagnosisTest {
     tables.add(
         new ClusterReport.Table(
             name, 9, 0, "n0", content, null, MissingObjects.NONE, null, null, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 512, 0",
+    "2, 514, 4",
+    "2, 20000, 16",
+    "16, 65536, 0",
+    "16, 140000, 64",
+    "3000, 99000000, 0"
+  })
+  void namesTheBucketCountThatATableOnThreeWorkersNeeds(
+      int bucketCount, long dataMebibytes, int expectedCount) {
+    var content =
+        new ClusterReport.TableContent(0, 0, dataMebibytes << 20, bucketCount, 1, 32, 0, List.of());
+    tables.add(
+        new ClusterReport.Table(
+            "orders", 9, 0, "n0", content, null, MissingObjects.NONE, null, null, null));
+
+    assertThat(findProblems().stream().map(problem -> problem.code() + " " + problem.command()))
+        .isEqualTo(
+            expectedCount == 0
+                ? List.of()
+                : List.of(
+                    "TOO_FEW_BUCKETS foldlake table rescale --bucket-count "
+                        + expectedCount
+                        + " orders"));
   }
 
   private ClusterReport createReport() {

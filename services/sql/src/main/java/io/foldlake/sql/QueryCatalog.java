@@ -8,7 +8,6 @@ import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import java.util.HashMap;
 import java.util.List;
@@ -207,11 +206,7 @@ final class QueryCatalog implements AutoCloseable {
                 ? table.snapshot()
                 : openSnapshot(table.handle(), snapshotId).getSnapshot();
         yield new SnapshotSource(
-            this,
-            table.handle(),
-            snapshot.getDefinition(),
-            snapshotId,
-            snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
+            this, table.handle(), snapshot.getDefinition(), snapshotId, snapshot.countLiveRows());
       }
     };
   }

@@ -217,6 +217,51 @@ class OwnerRoutingTest {
   }
 
   @Test
+  void readsAndScansFromEveryOwnerAfterARescaleFromTwoBuckets() throws Exception {
+    Table table = client.createTable("rescaled", SCHEMA, List.of("id"), 2, Map.of());
+    long firstId = commitRandomRows(table, 2000, 12);
+    try (ChangelogReader live = table.openChangelogReader(ChangelogRequest.startAfter(0))) {
+      List<Integer> liveRows = readChanges(live, firstId);
+      table.rescaleTable(16);
+      waitUntil(() ->
+          commitRandomRows(table, 200, 12) > 0
+              && measureCounter(
+                          SENT_CHANGES,
+                          () ->
+                              liveRows.addAll(
+                                  readChanges(live, table.describeTable().snapshotId())))
+                      .size()
+                  == NODE_COUNT);
+      assertThat(liveRows).isEqualTo(readSingleStream(table, 0, live.getPosition(), ""));
+    }
+    long endId = commitRandomRows(table, 200, 12);
+    try (ChangelogReader reader =
+        table.openChangelogReader(ChangelogRequest.startAfter(0).withBuckets(List.of(1)))) {
+      assertThat(readChanges(reader, endId))
+          .isNotEmpty()
+          .isEqualTo(readSingleStream(table, 0, endId, ", 'buckets': [1]"));
+    }
+
+    List<Integer> rowsByInitialBucket =
+        scanRows(table, ScanRequest.ALL_ROWS.withBuckets(List.of(0, 1)));
+    assertThat(rowsByInitialBucket).hasSize((int) table.describeTable().rowCount());
+    Runnable scanTable =
+        () -> assertThat(scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(rowsByInitialBucket);
+    waitUntil(() -> measureCounter("gateway_scanned_rows", scanTable).size() == NODE_COUNT);
+  }
+
+  /** Returns the sorted hashes of the rows. */
+  private static List<Integer> scanRows(Table table, ScanRequest request) {
+    List<Integer> hashes = new ArrayList<>();
+    try (TableScanner scanner = table.openScanner(request)) {
+      for (VectorSchemaRoot rows; (rows = scanner.readBatch()) != null; ) {
+        hashes.addAll(hashRows(rows));
+      }
+    }
+    return hashes.stream().sorted().toList();
+  }
+
+  @Test
   void fetchesNoFileFromAnotherNodeAndReadsSmallCommitsOnOneStream() throws Exception {
     Table table = createTable("local");
     commitBusySnapshots(table);

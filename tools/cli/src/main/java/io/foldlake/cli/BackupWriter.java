@@ -66,7 +66,7 @@ final class BackupWriter {
             tag,
             snapshotId,
             description.primaryKey(),
-            description.bucketCount(),
+            description.currentBucketCount(),
             description.options(),
             listAddedColumns(description),
             writeParts(PartKind.ROWS, snapshotId, description),

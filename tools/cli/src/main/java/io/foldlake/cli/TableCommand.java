@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       TableCommand.Rename.class,
       TableCommand.Drop.class,
       TableCommand.Compact.class,
+      TableCommand.Rescale.class,
       TableCommand.Expire.class
     })
 final class TableCommand {
@@ -54,7 +55,7 @@ final class TableCommand {
     @Option(
         names = "--bucket-count",
         paramLabel = "COUNT",
-        description = "The number of hash partitions. It cannot be changed.")
+        description = "The number of hash partitions. 'table rescale' can raise it.")
     @Nullable Integer bucketCount;
 
     @Option(
@@ -114,7 +115,7 @@ final class TableCommand {
                   description.rowCount(),
                   description.storedRowCount(),
                   Printer.formatBytes(description.dataBytes()),
-                  description.bucketCount(),
+                  description.currentBucketCount(),
                   description.sortedRunCount(),
                   description.maxSortedRunCount(),
                   description.committer(),
@@ -171,6 +172,28 @@ final class TableCommand {
                   tableName,
                   description.sortedRunCount(),
                   Printer.formatBytes(description.dataBytes())));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "rescale",
+      description = "Give a table more buckets, while writers and readers continue.")
+  static final class Rescale extends SingleTableCommand {
+    @Option(
+        names = "--bucket-count",
+        required = true,
+        paramLabel = "COUNT",
+        description = "The current number of buckets times a power of two.")
+    int bucketCount;
+
+    @Override
+    int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      table.rescaleTable(bucketCount);
+      TableDescription description = table.describeTable();
+      printer.printResult(
+          description,
+          "Table %s has %d buckets".formatted(tableName, description.currentBucketCount()));
       return 0;
     }
   }

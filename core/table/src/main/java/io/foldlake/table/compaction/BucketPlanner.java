@@ -17,6 +17,11 @@ final class BucketPlanner {
   /** Above this fraction of a bucket's rows, superseded rows or tombstones are reclaimed. */
   private static final double MAX_DEAD_FRACTION = 0.25;
 
+  /**
+   * Bounds the time for which the rewrite of shared slices keeps a run busy, and a failure's loss.
+   */
+  private static final int MAX_SHARED_SLICE_COUNT = 4;
+
   private final TableDefinition definition;
 
   /** If set, tombstones count as live rows, since a slice does not tell how many have a version. */
@@ -173,7 +178,8 @@ final class BucketPlanner {
         0,
         runBytes.length,
         (slice, deletedRowCount) ->
-            slice.schemaSnapshotId() < layoutSnapshotId
+            slice.hasForeignRows()
+                || slice.schemaSnapshotId() < layoutSnapshotId
                 || slice.decodedBytes() < reusableBytes
                 || deletedRowCount > 0,
         sizeBytes);
@@ -228,6 +234,46 @@ final class BucketPlanner {
   private boolean isWorthReclaiming(long deadCount, long totalCount, long totalBytes) {
     return deadCount > MAX_DEAD_FRACTION * totalCount
         && (double) totalBytes * deadCount / totalCount >= limits.getReclaimableBytes();
+  }
+
+  /**
+   * Plans at most one rewrite of shared slices without their foreign rows: a merge of small runs,
+   * or else the first few slices of a large run.
+   */
+  void planSharedRewrite(boolean allowsSmall, boolean allowsLarge) {
+    for (int last = runBytes.length - 1; last >= 0; last--) {
+      boolean isSmall = runBytes[last] <= limits.getSmallMergeBytes();
+      if (!(isSmall ? allowsSmall : allowsLarge) || !hasIdleSharedSlices(last)) {
+        continue;
+      }
+      if (isSmall) {
+        planSharedMerge(last);
+      } else {
+        planRewrite(
+            last,
+            state.runs().get(last).slices().stream()
+                .filter(Slice::hasForeignRows)
+                .limit(MAX_SHARED_SLICE_COUNT)
+                .toList());
+      }
+      return;
+    }
+  }
+
+  private void planSharedMerge(int lastRunIndex) {
+    int from = lastRunIndex;
+    long inputBytes = runBytes[from];
+    while (from > 0
+        && hasIdleSharedSlices(from - 1)
+        && inputBytes + runBytes[from - 1] <= limits.getSmallMergeBytes()) {
+      inputBytes += runBytes[--from];
+    }
+    addPlan(from, lastRunIndex + 1, (_, _) -> true, inputBytes);
+  }
+
+  private boolean hasIdleSharedSlices(int runIndex) {
+    return !isBusy[runIndex]
+        && state.runs().get(runIndex).slices().stream().anyMatch(Slice::hasForeignRows);
   }
 
   /** Moves the slices out of the files {@code fileIds}. */

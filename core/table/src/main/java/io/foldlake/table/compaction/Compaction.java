@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.metadata.BucketState;
@@ -46,6 +47,7 @@ public final class Compaction {
    * @param writtenSlices those that were written, to whose concatenation the output positions refer
    * @param carriedPositions what the inputs record against slices that were not rewritten
    * @param startRunIds the runs whose positions the merge applied
+   * @param foreignRowCount the rows of other buckets that it dropped, and that were not marked
    */
   record Output(
       List<Slice> slices,
@@ -53,7 +55,8 @@ public final class Compaction {
       List<RowMapping> mappings,
       OutputPositions tombstonePositions,
       DeletedPositions carriedPositions,
-      Set<Long> startRunIds) {}
+      Set<Long> startRunIds,
+      long foreignRowCount) {}
 
   Compaction(CompactionPlan plan, long epoch, boolean isSmall, boolean isResident) {
     this.plan = plan;
@@ -153,6 +156,7 @@ public final class Compaction {
         new MergeOutput(store, definition, inputRowCount, () -> startBatch(store, policy));
     List<RowMapping> mappings = new ArrayList<>();
     List<List<Slice>> sectionSlices = new ArrayList<>();
+    long foreignRowCount = 0;
     for (MergeLayout.Section section : sections) {
       if (section.isKept()) {
         sectionSlices.add(List.of(section.slices().getFirst().slice()));
@@ -161,14 +165,17 @@ public final class Compaction {
       SortedMap<Integer, List<RunCursor.Input>> inputsByRun = new TreeMap<>();
       for (MergeLayout.RunSlice input : section.slices()) {
         SliceId id = SliceId.of(input.slice());
+        RoaringBitmap deletedRows = DeletedPositions.computeDeletionVector(startPositions, id);
+        RoaringBitmap foreignRows = SliceKeys.readForeignRows(store, schema, input.slice());
+        foreignRowCount += RoaringBitmap.andNotCardinality(foreignRows, deletedRows);
         mappings.add(
             new RowMapping(
                 id,
-                DeletedPositions.computeDeletionVector(startPositions, id),
+                foreignRows.isEmpty() ? deletedRows : RoaringBitmap.or(deletedRows, foreignRows),
                 new OutputPositions()));
         inputsByRun
             .computeIfAbsent(input.runIndex(), runIndex -> new ArrayList<>())
-            .add(new RunCursor.Input(input.slice(), mappings.getLast()));
+            .add(new RunCursor.Input(input.slice(), mappings.getLast(), foreignRows));
       }
       SliceWriter.Segment segment = writer.startSegment(getBucket(), isResident);
       mergeOutput.setSegment(segment);
@@ -187,6 +194,7 @@ public final class Compaction {
             positionStore.loadPositions(plan.inputs()), target -> !rewrittenIds.contains(target));
     Set<Long> startRunIds = startRuns.stream().map(SortedRun::runId).collect(Collectors.toSet());
     OutputPositions tombstonePositions = mergeOutput.getTombstonePositions();
+    long droppedRowCount = foreignRowCount;
     return () -> {
       List<Slice> slices = new ArrayList<>();
       List<Slice> writtenSlices = new ArrayList<>();
@@ -195,7 +203,13 @@ public final class Compaction {
         writtenSlices.addAll(sections.get(index).isKept() ? List.of() : sectionSlices.get(index));
       }
       return new Output(
-          slices, writtenSlices, mappings, tombstonePositions, carriedPositions, startRunIds);
+          slices,
+          writtenSlices,
+          mappings,
+          tombstonePositions,
+          carriedPositions,
+          startRunIds,
+          droppedRowCount);
     };
   }
 
@@ -258,6 +272,11 @@ public final class Compaction {
       runs.add(from, RunDraft.createRun(runId, merged.slices(), positions, !isSmall));
     }
     return true;
+  }
+
+  /** Returns by how much {@link #installOutput} lowers the bucket's live row count. */
+  public long getForeignRowCount() {
+    return requireNonNull(output).foreignRowCount();
   }
 
   /** Converts positions in the concatenation of {@code slices} into rows of each slice. */

@@ -53,6 +53,7 @@ public final class CompactionManager {
 
   private final LargeMergePacer pacer;
   private long planCount;
+  private int plannedBucketCount;
 
   public CompactionManager(SliceStore store, PositionStore positionStore) {
     this.store = store;
@@ -72,6 +73,11 @@ public final class CompactionManager {
     try {
       SortedMap<Integer, BucketState> states = new TreeMap<>();
       buckets.forEach(state -> states.put(state.bucket(), state));
+      if (definition.bucketCount() != plannedBucketCount) {
+        // After a split the inputs are live in other buckets, so their memory is not released.
+        forgetCompactions();
+        plannedBucketCount = definition.bucketCount();
+      }
       forgetObsoleteCompactions(states, orphanFloor);
       List<Compaction> planned =
           planBuckets(
@@ -158,7 +164,7 @@ public final class CompactionManager {
       }
     }
     Set<SliceId> liveSlices = SliceId.collectIds(liveRuns);
-    slices.removeIf(slice -> liveSlices.contains(SliceId.of(slice)));
+    slices.removeIf(slice -> slice.hasForeignRows() || liveSlices.contains(SliceId.of(slice)));
     deferredReleases.add(() -> slices.forEach(store::releaseSlice));
   }
 
@@ -181,6 +187,11 @@ public final class CompactionManager {
     List<Compaction> planned = new ArrayList<>();
     pacer.startPlan(states);
     boolean hasWaitingFullMerge = false;
+    boolean isRescaled = definition.bucketCount() > definition.getInitialBucketCount();
+    var sharedBudget = new SharedRewriteBudget(limits);
+    if (isRescaled) {
+      pendingCompactions.forEach(sharedBudget::recordIfShared);
+    }
     for (BucketState state : states) {
       boolean allowsLarge =
           largeCount < MAX_PENDING_LARGE_COUNT
@@ -199,10 +210,14 @@ public final class CompactionManager {
         planner.planRelocations(vacatedFileIds);
       }
       planner.planRelocations(sparseFileIds);
+
       try {
         planner.planReclamation(positionStore, allowsLarge);
       } catch (FoldlakeException e) {
         LOGGER.warn("Cannot count the deleted rows of bucket={}", state.bucket(), e);
+      }
+      if (isRescaled) {
+        planner.planSharedRewrite(sharedBudget.allowsSmall(), sharedBudget.allowsLarge());
       }
       for (CompactionPlan plan : planner.getPlans()) {
         boolean isSmall = plan.sizeBytes() <= limits.getSmallMergeBytes();
@@ -212,9 +227,10 @@ public final class CompactionManager {
                 epoch,
                 isSmall,
                 plan.sizeBytes() <= store.getMaxResidentRunBytes(states.size())));
+        boolean isShared = isRescaled && sharedBudget.recordIfShared(planned.getLast());
         if (!isSmall) {
           largeCount++;
-          pacer.recordMerge(plan.sizeBytes());
+          pacer.recordMerge(isShared ? 0 : plan.sizeBytes());
         }
       }
     }

@@ -11,11 +11,12 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Visits the rows of one input run that a merge can copy: the live rows and the tombstones. */
 final class RunCursor {
-  /** A slice to merge and its mapping. */
-  record Input(Slice slice, RowMapping mapping) {}
+  /** A slice to merge, its mapping, and its rows that belong to other buckets. */
+  record Input(Slice slice, RowMapping mapping, RoaringBitmap foreignRows) {}
 
   private final SliceStore store;
   private final TableSchema schema;
@@ -64,7 +65,9 @@ final class RunCursor {
     for (int row = tombstones.nextSetBit(batch.from());
         row >= 0 && row < batch.to();
         row = tombstones.nextSetBit(row + 1)) {
-      vector.restoreRow(batch.firstRow() + row);
+      if (!requireNonNull(input).foreignRows().contains(batch.firstRow() + row)) {
+        vector.restoreRow(batch.firstRow() + row);
+      }
     }
     int[] rows = new int[batchRowCount];
     int rowCount =

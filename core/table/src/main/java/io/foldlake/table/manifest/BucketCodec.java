@@ -2,24 +2,34 @@ package io.foldlake.table.manifest;
 
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.HashRange;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes bucket states and their deltas. */
 final class BucketCodec {
+  /** The first version with shared slices and row count adjustments. */
+  private static final int SPLITS_VERSION = 5;
+
   private BucketCodec() {}
 
   static void writeState(MetadataOutput output, BucketState state) {
     output.writeVarint(state.bucket());
     output.writeId(state.version());
     output.writeVarint(state.liveRowCount());
+    writeAdjustment(output, state.rowCountAdjustment());
     output.writeList(state.runs(), run -> writeRun(output, run));
   }
 
   static BucketState readState(MetadataInput input) {
     return new BucketState(
-        input.readInt(), input.readId(), input.readVarint(), input.readList(BucketCodec::readRun));
+        input.readInt(),
+        input.readId(),
+        input.readVarint(),
+        readAdjustment(input),
+        input.readList(BucketCodec::readRun));
   }
 
   static void writeDelta(MetadataOutput output, BucketDelta delta) {
@@ -27,6 +37,7 @@ final class BucketCodec {
     output.writeId(delta.baseVersion());
     output.writeId(delta.version());
     output.writeVarint(delta.liveRowCount());
+    writeAdjustment(output, delta.rowCountAdjustment());
     output.writeList(delta.removedRunIds(), output::writeId);
     output.writeList(
         delta.addedRuns(),
@@ -42,6 +53,7 @@ final class BucketCodec {
         input.readId(),
         input.readId(),
         input.readVarint(),
+        readAdjustment(input),
         input.readList(MetadataInput::readId),
         input.readList(BucketCodec::readAddedRun));
   }
@@ -73,6 +85,11 @@ final class BucketCodec {
     output.writeKey(slice.firstKey());
     output.writeKey(slice.lastKey());
     output.writeVarint(slice.schemaSnapshotId());
+    HashRange range = slice.ownRange();
+    output.writeVarint(range == null ? 0 : range.bucketCount());
+    if (range != null) {
+      output.writeVarint(range.bucket());
+    }
   }
 
   private static Slice readSlice(MetadataInput input) {
@@ -85,7 +102,22 @@ final class BucketCodec {
         input.readVarint(),
         input.readKey(),
         input.readKey(),
-        input.readVarint());
+        input.readVarint(),
+        readOwnRange(input));
+  }
+
+  private static @Nullable HashRange readOwnRange(MetadataInput input) {
+    int bucketCount = input.getVersion() < SPLITS_VERSION ? 0 : input.readInt();
+    return bucketCount == 0 ? null : new HashRange(input.readInt(), bucketCount);
+  }
+
+  private static void writeAdjustment(MetadataOutput output, long adjustment) {
+    output.writeVarint((adjustment << 1) ^ (adjustment >> 63));
+  }
+
+  private static long readAdjustment(MetadataInput input) {
+    long zigzag = input.getVersion() < SPLITS_VERSION ? 0 : input.readVarint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   static void writePositionList(MetadataOutput output, PositionList positions) {

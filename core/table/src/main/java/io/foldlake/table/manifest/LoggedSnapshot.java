@@ -1,6 +1,7 @@
 package io.foldlake.table.manifest;
 
 import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.BucketSplits;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
@@ -62,15 +63,19 @@ final class LoggedSnapshot implements Snapshot {
   }
 
   /**
-   * Returns the bucket states after {@code deltas}. Throws IllegalStateException if one does not
-   * apply.
+   * Returns {@code base} after {@code deltas}, and then after the split that {@code newDefinition}
+   * can have. Throws IllegalStateException if a delta does not apply.
    */
-  List<BucketState> applyDeltas(List<BucketDelta> deltas) {
-    List<BucketState> buckets = new ArrayList<>(content.buckets());
+  static List<BucketState> applyDeltas(
+      List<BucketState> base, List<BucketDelta> deltas, @Nullable TableDefinition newDefinition) {
+    List<BucketState> buckets = new ArrayList<>(base);
     for (BucketDelta delta : deltas) {
       buckets.set(delta.bucket(), delta.applyTo(buckets.get(delta.bucket())));
     }
-    return Collections.unmodifiableList(buckets);
+    return Collections.unmodifiableList(
+        newDefinition == null
+            ? buckets
+            : BucketSplits.splitStates(buckets, newDefinition.bucketCount()));
   }
 
   /**

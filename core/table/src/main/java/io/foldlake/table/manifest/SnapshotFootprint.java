@@ -23,6 +23,10 @@ record SnapshotFootprint(Object lineage, long bucketBytes, long chainBytes, long
   @SuppressWarnings("ReferenceEquality")
   SnapshotFootprint deriveFootprint(
       List<BucketState> before, List<BucketState> after, List<ChainLink> chain) {
+    if (before.size() != after.size()) {
+      // The halves of a split share no runs with their parent.
+      return measureBuckets(after).deriveFootprint(after, after, chain);
+    }
     long newBucketBytes = bucketBytes;
     long newReplacedBytes = (long) Integer.BYTES * (before.size() + chain.size());
     for (int bucket = 0; bucket < after.size(); bucket++) {

@@ -2,6 +2,7 @@ package io.foldlake.table.manifest;
 
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.LoadingCache;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ObjectRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,10 +114,11 @@ final class SnapshotLoader {
     files.add(manifestFile);
     manifests.add(manifest);
     LoggedSnapshot base = Futures.join(start);
-    return base.applyManifests(
-        files,
-        manifests,
-        base.applyDeltas(manifests.stream().flatMap(next -> next.buckets().stream()).toList()));
+    List<BucketState> buckets = base.getBuckets();
+    for (Manifest next : manifests) {
+      buckets = LoggedSnapshot.applyDeltas(buckets, next.buckets(), next.newDefinition());
+    }
+    return base.applyManifests(files, manifests, buckets);
   }
 
   private CompletableFuture<LoggedSnapshot> startCheckpointRead(

@@ -281,7 +281,8 @@ public final class SnapshotLog {
             "%s does not belong to snapshotId=%d".formatted(commit, snapshotId));
       }
     }
-    List<BucketState> buckets = previous.applyDeltas(delta.buckets());
+    List<BucketState> buckets =
+        LoggedSnapshot.applyDeltas(previous.getBuckets(), delta.buckets(), delta.newDefinition());
     Checkpoint newCheckpoint = checkpointWriter.pollCheckpoint(previous, epoch);
     Checkpoint checkpoint = Objects.requireNonNullElse(newCheckpoint, previous.checkpoint);
     Set<ObjectRef> addedObjects = findAddedObjects(base, delta.buckets());

@@ -13,6 +13,7 @@ public record BucketDelta(
     long baseVersion,
     long version,
     long liveRowCount,
+    long rowCountAdjustment,
     List<Long> removedRunIds,
     List<AddedRun> addedRuns) {
   /** A run and its index in the new state. */
@@ -39,6 +40,7 @@ public record BucketDelta(
         base.version(),
         result.version(),
         result.liveRowCount(),
+        result.rowCountAdjustment(),
         List.copyOf(removedRunIds),
         List.copyOf(addedRuns));
   }
@@ -60,6 +62,6 @@ public record BucketDelta(
     for (AddedRun added : addedRuns) {
       runs.add(added.runIndex(), added.run());
     }
-    return new BucketState(bucket, version, liveRowCount, List.copyOf(runs));
+    return new BucketState(bucket, version, liveRowCount, rowCountAdjustment, List.copyOf(runs));
   }
 }

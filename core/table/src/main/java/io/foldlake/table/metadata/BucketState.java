@@ -8,14 +8,33 @@ import java.util.stream.Stream;
  *
  * @param version the random id of the prepare result that produced it; 0 for the initial empty
  *     bucket
- * @param liveRowCount the rows that a scan returns
+ * @param liveRowCount the rows that are not marked as deleted. A scan returns exactly those, except
+ *     the foreign rows of shared slices
+ * @param rowCountAdjustment see {@link #getCountedRows}; 0 in a table that was never rescaled
  * @param runs oldest first
  */
-public record BucketState(int bucket, long version, long liveRowCount, List<SortedRun> runs) {
+public record BucketState(
+    int bucket, long version, long liveRowCount, long rowCountAdjustment, List<SortedRun> runs) {
   private static final int STATE_BYTES = 80;
   private static final int RUN_BYTES = 56;
   private static final int SLICE_BYTES = 160;
   private static final int POSITION_LIST_BYTES = 48;
+
+  public BucketState(int bucket, long version, long liveRowCount, List<SortedRun> runs) {
+    this(bucket, version, liveRowCount, 0, runs);
+  }
+
+  /**
+   * Returns the bucket's part of the table's row count. A split divides it without reading keys, so
+   * it is exact only as a sum over the buckets that one initial bucket has become.
+   */
+  public long getCountedRows() {
+    return liveRowCount + rowCountAdjustment;
+  }
+
+  public boolean hasSharedSlices() {
+    return streamSlices().anyMatch(Slice::hasForeignRows);
+  }
 
   /** Returns whether the bucket has at most one run, and no row that a merge would remove. */
   public boolean isFullyMerged(TableDefinition definition) {
@@ -30,11 +49,12 @@ public record BucketState(int bucket, long version, long liveRowCount, List<Sort
 
   /**
    * Returns whether a file was written before {@code definition} added, dropped or widened a
-   * column.
+   * column, or before the bucket was split.
    */
   public boolean hasOutdatedSlices(TableDefinition definition) {
     long layoutSnapshotId = definition.history().findLayoutSnapshotId();
-    return streamSlices().anyMatch(slice -> slice.schemaSnapshotId() < layoutSnapshotId);
+    return streamSlices()
+        .anyMatch(slice -> slice.hasForeignRows() || slice.schemaSnapshotId() < layoutSnapshotId);
   }
 
   /** Returns about the heap that this state holds. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class DefinitionCodec {
   /** Stores each type of the history once. Only for a history that exceeded its limit unchecked. */
   private static final byte SHARED_TYPES_VERSION = 2;
 
+  /** Has the snapshots that split buckets, and can share types. Only for a rescaled table. */
+  private static final byte SPLITS_VERSION = 3;
+
   /** The types of the history that is being decoded, so that equal ones are in memory once. */
   private static final ScopedValue<Map<ColumnType, ColumnType>> DECODED_TYPES =
       ScopedValue.newInstance();
@@ -47,7 +51,8 @@ final class DefinitionCodec {
       long snapshotId,
       long writerCutoffMillis,
       List<StoredRevision> revisions,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ColumnType> types) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ColumnType> types,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> splitSnapshotIds) {}
 
   private record StoredRevision(
       long snapshotId,
@@ -125,9 +130,11 @@ final class DefinitionCodec {
                     history.snapshotId(),
                     history.writerCutoffMillis(),
                     revisions,
-                    indexesByType == null ? null : List.copyOf(indexesByType.keySet()))));
+                    indexesByType == null ? null : List.copyOf(indexesByType.keySet()),
+                    history.splitSnapshotIds())));
+    byte versionWithoutSplits = indexesByType == null ? VERSION : SHARED_TYPES_VERSION;
     return ByteBuffer.allocate(1 + body.length)
-        .put(indexesByType == null ? VERSION : SHARED_TYPES_VERSION)
+        .put(history.splitSnapshotIds().isEmpty() ? versionWithoutSplits : SPLITS_VERSION)
         .put(body)
         .array();
   }
@@ -147,10 +154,10 @@ final class DefinitionCodec {
 
   static TableDefinition decodeDefinition(ByteBuffer bytes) {
     byte version = bytes.get();
-    if (version != VERSION && version != SHARED_TYPES_VERSION) {
+    if (version < VERSION || version > SPLITS_VERSION) {
       throw new IllegalStateException(
           "table definition has format version=%d; supported up to version=%d"
-              .formatted(version, SHARED_TYPES_VERSION));
+              .formatted(version, SPLITS_VERSION));
     }
     StoredDefinition stored =
         ScopedValue.where(DECODED_TYPES, new HashMap<>())
@@ -169,7 +176,11 @@ final class DefinitionCodec {
         stored.schema(),
         stored.bucketCount(),
         TableOptions.parseOptions(stored.options()),
-        new DefinitionHistory(history.snapshotId(), history.writerCutoffMillis(), revisions));
+        new DefinitionHistory(
+            history.snapshotId(),
+            history.writerCutoffMillis(),
+            revisions,
+            Objects.requireNonNullElse(history.splitSnapshotIds(), List.of())));
   }
 
   private static @Nullable ColumnDefinition decodeColumn(

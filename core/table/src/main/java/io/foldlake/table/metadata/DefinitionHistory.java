@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param writerCutoffMillis writer commits before this time had expired at that alteration, and a
  *     longer {@code writer_retention} does not bring them back
  * @param revisions oldest first
+ * @param splitSnapshotIds the snapshots that doubled the bucket count, ascending
  */
 public record DefinitionHistory(
-    long snapshotId, long writerCutoffMillis, List<Revision> revisions) {
-  public static final DefinitionHistory EMPTY = new DefinitionHistory(0, 0, List.of());
+    long snapshotId,
+    long writerCutoffMillis,
+    List<Revision> revisions,
+    List<Long> splitSnapshotIds) {
+  public static final DefinitionHistory EMPTY = new DefinitionHistory(0, 0, List.of(), List.of());
 
   /**
    * The change of the column at {@code columnIndex}; one side is null for an addition or a drop.

@@ -1,5 +1,7 @@
 package io.foldlake.table.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows {@code [firstRow, firstRow + rowCount)} of a data file, all of one bucket and in key
  * order.
@@ -10,6 +12,8 @@ package io.foldlake.table.metadata;
  *     bound when long
  * @param lastKey likewise an upper bound of the greatest key
  * @param schemaSnapshotId identifies the schema in which the file was written
+ * @param ownRange set for a shared slice, which was written before its bucket was split. Only the
+ *     keys in this range belong to the bucket, and the other rows are foreign
  */
 public record Slice(
     ObjectRef file,
@@ -20,4 +24,47 @@ public record Slice(
     long decodedBytes,
     String firstKey,
     String lastKey,
-    long schemaSnapshotId) {}
+    long schemaSnapshotId,
+    @Nullable HashRange ownRange) {
+  /** Creates a slice that is not shared. */
+  public Slice(
+      ObjectRef file,
+      int fileRowCount,
+      int firstRow,
+      int rowCount,
+      int tombstoneCount,
+      long decodedBytes,
+      String firstKey,
+      String lastKey,
+      long schemaSnapshotId) {
+    this(
+        file,
+        fileRowCount,
+        firstRow,
+        rowCount,
+        tombstoneCount,
+        decodedBytes,
+        firstKey,
+        lastKey,
+        schemaSnapshotId,
+        null);
+  }
+
+  public boolean hasForeignRows() {
+    return ownRange != null;
+  }
+
+  Slice withOwnRange(HashRange range) {
+    return new Slice(
+        file,
+        fileRowCount,
+        firstRow,
+        rowCount,
+        tombstoneCount,
+        decodedBytes,
+        firstKey,
+        lastKey,
+        schemaSnapshotId,
+        range);
+  }
+}

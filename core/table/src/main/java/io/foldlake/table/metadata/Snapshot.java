@@ -22,7 +22,12 @@ public interface Snapshot {
   List<BucketState> getBuckets();
 
   default long countLiveRows() {
-    return getBuckets().stream().mapToLong(BucketState::liveRowCount).sum();
+    return getBuckets().stream().mapToLong(BucketState::getCountedRows).sum();
+  }
+
+  /** Returns whether a split is still being completed by compaction. */
+  default boolean hasSharedSlices() {
+    return getBuckets().stream().anyMatch(BucketState::hasSharedSlices);
   }
 
   /** Returns the size of one copy of the data files. */

@@ -2,6 +2,7 @@ package io.foldlake.table.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
@@ -21,9 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Column changes, applied in order, and new values of options, which take effect in one snapshot.
+ *
+ * @param splitBucketCount if the table has this many buckets, each is split in two. Otherwise it
+ *     has no effect, so it can be repeated
  */
-public record TableAlteration(List<ColumnChange> changes, SortedMap<String, String> options) {
+public record TableAlteration(
+    List<ColumnChange> changes,
+    SortedMap<String, String> options,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer splitBucketCount) {
   public static final int MAX_REVISION_COUNT = 10_000;
+
+  public TableAlteration(List<ColumnChange> changes, SortedMap<String, String> options) {
+    this(changes, options, null);
+  }
+
+  public static TableAlteration createSplit(int bucketCount) {
+    return new TableAlteration(List.of(), new TreeMap<>(), bucketCount);
+  }
 
   public static TableAlteration of(ColumnChange... changes) {
     return new TableAlteration(List.of(changes), new TreeMap<>());
@@ -102,15 +117,21 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
                 .filter(column -> column.fieldId() > baseFieldId)
                 .map(ColumnDefinition::name)
                 .collect(Collectors.toSet()));
+    boolean isSplit = splitBucketCount != null && splitBucketCount == base.bucketCount();
+    List<Long> splitSnapshotIds = new ArrayList<>(base.history().splitSnapshotIds());
+    if (isSplit) {
+      splitSnapshotIds.add(snapshotId);
+    }
     TableDefinition altered =
         new TableDefinition(
             schema,
-            base.bucketCount(),
+            isSplit ? 2 * base.bucketCount() : base.bucketCount(),
             newOptions,
             new DefinitionHistory(
                 snapshotId,
                 base.getWriterCutoffMillis(baseTimestampMillis),
-                List.copyOf(revisions)));
+                List.copyOf(revisions),
+                List.copyOf(splitSnapshotIds)));
     if (!changes.isEmpty()) {
       DefinitionCodec.checkSize(altered);
     }

@@ -60,6 +60,20 @@ public record TableDefinition(
         history.writerCutoffMillis(), timestampMillis - options.writerRetentionMillis());
   }
 
+  /** Returns the bucket count of the table's creation, which requests use by default. */
+  public int getInitialBucketCount() {
+    return bucketCount >> history.splitSnapshotIds().size();
+  }
+
+  /** Returns the bucket count of {@code snapshotId}, if no later definition precedes that. */
+  public int getBucketCountAt(long snapshotId) {
+    int count = bucketCount;
+    for (long splitSnapshotId : history.splitSnapshotIds()) {
+      count >>= splitSnapshotId > snapshotId ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Returns the highest field id that the table has ever had. */
   public int getLastFieldId() {
     return Stream.concat(
@@ -109,7 +123,10 @@ public record TableDefinition(
         bucketCount,
         options.followColumns(schema, reverted),
         new DefinitionHistory(
-            history.snapshotId(), history.writerCutoffMillis(), revisions.subList(0, keptCount)));
+            history.snapshotId(),
+            history.writerCutoffMillis(),
+            revisions.subList(0, keptCount),
+            history.splitSnapshotIds()));
   }
 
   static void checkColumnCount(int columnCount) {

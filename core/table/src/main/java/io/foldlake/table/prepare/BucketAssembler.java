@@ -30,7 +30,7 @@ public final class BucketAssembler {
   private final SortedMap<Integer, BucketDraft> drafts = new TreeMap<>();
   private final UploadQueue uploads = new UploadQueue();
 
-  private record BucketDraft(long liveRowCount, List<RunDraft> runs) {}
+  private record BucketDraft(long liveRowCount, long rowCountAdjustment, List<RunDraft> runs) {}
 
   private record RunLocation(int bucket, List<RunDraft> runs, int runIndex) {}
 
@@ -77,6 +77,7 @@ public final class BucketAssembler {
                 bucket,
                 scheduler.generateRandomLong() | Long.MIN_VALUE,
                 draft.liveRowCount(),
+                draft.rowCountAdjustment(),
                 draft.runs().stream().map(RunDraft::run).toList())));
     return states;
   }
@@ -94,7 +95,13 @@ public final class BucketAssembler {
     }
     BucketDraft draft = getDraft(base);
     if (compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong())) {
-      drafts.put(base.bucket(), draft);
+      long droppedRowCount = compaction.getForeignRowCount();
+      drafts.put(
+          base.bucket(),
+          new BucketDraft(
+              draft.liveRowCount() - droppedRowCount,
+              draft.rowCountAdjustment() + droppedRowCount,
+              draft.runs()));
     }
   }
 
@@ -118,7 +125,10 @@ public final class BucketAssembler {
                 changes.stream().map(ChunkOutput.BucketChange::positions).toList(), target -> true);
     BucketDraft draft = getDraft(base);
     draft.runs().add(RunDraft.createRun(scheduler.generateRandomLong(), slices, positions, false));
-    drafts.put(bucket, new BucketDraft(draft.liveRowCount() + liveRowCountChange, draft.runs()));
+    drafts.put(
+        bucket,
+        new BucketDraft(
+            draft.liveRowCount() + liveRowCountChange, draft.rowCountAdjustment(), draft.runs()));
   }
 
   private BucketDraft getDraft(BucketState base) {
@@ -128,7 +138,7 @@ public final class BucketAssembler {
     }
     List<RunDraft> runs = new ArrayList<>(base.runs().size() + 1);
     base.runs().forEach(run -> runs.add(RunDraft.wrapPublishedRun(run)));
-    return new BucketDraft(base.liveRowCount(), runs);
+    return new BucketDraft(base.liveRowCount(), base.rowCountAdjustment(), runs);
   }
 
   private void storePositions() {

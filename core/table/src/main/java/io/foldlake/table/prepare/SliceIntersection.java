@@ -3,16 +3,14 @@ package io.foldlake.table.prepare;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
-import io.foldlake.format.parquet.RowReader;
 import io.foldlake.table.files.KeyBounds;
-import io.foldlake.table.files.ResidentFile;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.read.KeySearch;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /** Finds the keys that two slices of one bucket share, in time proportional to the smaller one. */
@@ -31,11 +29,12 @@ final class SliceIntersection {
     }
     if (other.rowCount() <= slice.rowCount()) {
       DataFile file = store.openFile(slice.file());
-      visitKeys(store, schema, other, (keys, _) -> visitRowsOfKeys(file, slice, keys, visitor));
+      SliceKeys.visitKeys(
+          store, schema, other, (keys, _) -> visitRowsOfKeys(file, slice, keys, visitor));
       return;
     }
     List<SortedRun> otherRuns = List.of(new SortedRun(0, List.of(other), List.of()));
-    visitKeys(
+    SliceKeys.visitKeys(
         store,
         schema,
         slice,
@@ -71,26 +70,6 @@ final class SliceIntersection {
             foundRows);
     for (int index = 0; index < foundCount; index++) {
       visitor.accept(foundRows[index] - slice.firstRow());
-    }
-  }
-
-  /** Passes the keys of {@code slice} in batches, each with the index of its first row. */
-  private static void visitKeys(
-      SliceStore store, TableSchema schema, Slice slice, ObjIntConsumer<KeyColumn> visitor) {
-    ResidentFile resident = store.findResidentFile(schema, slice);
-    if (resident != null) {
-      int[] rows = IntStream.range(slice.firstRow(), slice.firstRow() + slice.rowCount()).toArray();
-      visitor.accept(resident.getKeys().selectRows(rows, 0, rows.length), 0);
-      return;
-    }
-    int endRow = slice.firstRow() + slice.rowCount();
-    RowReader reader =
-        store.openFile(slice.file()).createReader(schema.getKeyColumns(), endRow, false);
-    int batchRowCount = store.getBatchRowCount(schema, slice);
-    for (int row = slice.firstRow(); row < endRow; row += batchRowCount) {
-      visitor.accept(
-          KeyColumn.encodeKeys(schema, reader.readRows(row, Math.min(endRow, row + batchRowCount))),
-          row - slice.firstRow());
     }
   }
 }

@@ -14,6 +14,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.SortedKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +108,11 @@ record StoredRows(
       SortedMap<Integer, BucketState> states,
       List<OldRows> oldRows) {
     BitSet staleKeys = new BitSet();
-    Set<SliceId> liveIds = new HashSet<>();
+    // Of two buckets that share a slice, one can have replaced it.
+    Map<Integer, Set<SliceId>> liveIdsByBucket = new HashMap<>();
     for (BucketSlice newSlice : slices) {
+      Set<SliceId> liveIds =
+          liveIdsByBucket.computeIfAbsent(newSlice.bucket(), _ -> new HashSet<>());
       Set<SliceId> baseIds =
           SliceId.collectIds(requireNonNull(baseStates.get(newSlice.bucket())).runs());
       for (SortedRun run : requireNonNull(states.get(newSlice.bucket())).runs()) {
@@ -126,7 +130,7 @@ record StoredRows(
       }
     }
     for (OldRows rows : oldRows) {
-      if (!liveIds.contains(rows.target())) {
+      if (!requireNonNull(liveIdsByBucket.get(rows.bucket())).contains(rows.target())) {
         rows.keyIndexes().forEach((int keyIndex) -> staleKeys.set(keyIndex));
       }
     }

@@ -7,6 +7,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.StringNumbering;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
@@ -140,7 +141,11 @@ public final class BucketScan implements Iterator<RowBatch> {
       }
       Slice slice = slices.get(nextSliceIndex);
       RoaringBitmap deletedRows =
-          DeletedPositions.computeDeletionVector(positions, SliceId.of(slice));
+          SliceKeys.addForeignRows(
+              store,
+              schema,
+              slice,
+              DeletedPositions.computeDeletionVector(positions, SliceId.of(slice)));
       sliceScan =
           new SliceScan(
               store,

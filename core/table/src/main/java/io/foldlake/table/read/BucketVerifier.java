@@ -6,9 +6,11 @@ import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.table.files.KeyBounds;
 import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceReader;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.HashRange;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
@@ -130,6 +132,7 @@ public final class BucketVerifier {
     private @Nullable SliceReader reader;
     private SliceReader.@Nullable Batch batch;
     private DeletionVector deletionVector = new DeletionVector(new RoaringBitmap());
+    private RoaringBitmap foreignRows = new RoaringBitmap();
     private int nextRow;
     private int tombstoneCount;
     private boolean hasKey;
@@ -142,7 +145,16 @@ public final class BucketVerifier {
       slices = bucket.runs().get(runIndex).slices().iterator();
     }
 
+    /** Skips the foreign rows of shared slices, which only count towards the live rows. */
     boolean readRow() {
+      boolean hasRow;
+      do {
+        hasRow = readStoredRow();
+      } while (hasRow && foreignRows.contains(requireNonNull(batch).firstRow() + nextRow - 1));
+      return hasRow;
+    }
+
+    private boolean readStoredRow() {
       while (batch == null || nextRow == batch.to()) {
         batch = reader == null ? null : reader.readBatch();
         nextRow = 0;
@@ -178,6 +190,7 @@ public final class BucketVerifier {
       slice = slices.next();
       reader = new SliceReader(store, definition.schema(), slice);
       tombstoneCount = 0;
+      foreignRows = SliceKeys.readForeignRows(store, definition.schema(), slice);
       RoaringBitmap deletedRows =
           DeletedPositions.computeDeletionVector(positions, SliceId.of(slice));
       if (!deletedRows.isEmpty()
@@ -200,8 +213,10 @@ public final class BucketVerifier {
       KeyColumn keys = rows.keys();
       long[] hashes = keys.computeHashes();
       tombstoneCount += rows.tombstones().cardinality();
+      HashRange range = source.ownRange();
       long misplacedCount =
           Arrays.stream(hashes)
+              .filter(hash -> range == null || range.containsHash(hash))
               .filter(hash -> KeyHash.getBucket(hash, definition.bucketCount()) != bucket.bucket())
               .count();
       if (misplacedCount > 0) {

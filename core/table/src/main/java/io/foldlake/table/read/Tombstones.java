@@ -6,6 +6,7 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ResidentFile;
+import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceReader;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
@@ -18,7 +19,9 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads the tombstones of a table with a version column, which hold the versions of deletes. One
@@ -65,21 +68,24 @@ public final class Tombstones {
     return found;
   }
 
-  /** Looks up {@code keyRows}, all of {@code bucket}. The result is indexed like them. */
+  /** Looks up {@code keyRows}. The result is indexed like them. */
   public static Versions lookUpVersions(
-      SliceStore store, TableDefinition definition, BucketState bucket, RowBatch keyRows) {
-    return lookUpVersions(store, definition, bucket, keyRows, _ -> true);
+      SliceStore store,
+      TableDefinition definition,
+      IntFunction<BucketState> buckets,
+      RowBatch keyRows) {
+    return lookUpVersions(store, definition, buckets, keyRows, _ -> true);
   }
 
   private static Versions lookUpVersions(
       SliceStore store,
       TableDefinition definition,
-      BucketState bucket,
+      IntFunction<BucketState> buckets,
       RowBatch keyRows,
       Predicate<Slice> isIncluded) {
     SortedKeys keys = SortedKeys.sortKeys(definition, keyRows);
     List<SliceMatches> tombstones = new ArrayList<>();
-    KeySearch.findRows(store, definition.schema(), keys, _ -> bucket, tombstones);
+    KeySearch.findRows(store, definition.schema(), keys, buckets, tombstones);
     tombstones.removeIf(matches -> !isIncluded.test(matches.slice()));
     Versions sorted = readVersions(store, definition, tombstones, keys.getKeyCount());
     Versions found = new Versions(new BitSet(), new long[keyRows.rowCount()]);
@@ -99,7 +105,7 @@ public final class Tombstones {
     for (SortedRun run : bucket.runs()) {
       for (Slice slice : run.slices()) {
         if (slice.tombstoneCount() > 0) {
-          visitKeys(new SliceReader(store, schema, slice), schema, visitor);
+          visitKeys(store, schema, slice, visitor);
         }
       }
     }
@@ -117,8 +123,9 @@ public final class Tombstones {
         .filter(slice -> slice.tombstoneCount() > 0)
         .<RowBatch>mapMulti((slice, output) ->
             visitKeys(
-                new SliceReader(store, schema, slice),
+                store,
                 schema,
+                slice,
                 keyRows -> output.accept(selectCurrent(store, definition, bucket, slice, keyRows))))
         .iterator();
   }
@@ -134,7 +141,7 @@ public final class Tombstones {
         lookUpVersions(
             store,
             definition,
-            bucket,
+            _ -> bucket,
             keyRows,
             other -> other.file().equals(slice.file()) && other.firstRow() == slice.firstRow());
     List<Column> columns = new ArrayList<>(keyRows.columns());
@@ -144,11 +151,17 @@ public final class Tombstones {
   }
 
   private static void visitKeys(
-      SliceReader reader, TableSchema schema, Consumer<RowBatch> visitor) {
+      SliceStore store, TableSchema schema, Slice slice, Consumer<RowBatch> visitor) {
+    RoaringBitmap foreignRows = SliceKeys.readForeignRows(store, schema, slice);
+    var reader = new SliceReader(store, schema, slice);
     for (var batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
       int from = batch.from();
+      int firstRow = batch.firstRow();
       int[] rows =
-          batch.tombstones().get(from, batch.to()).stream().map(row -> from + row).toArray();
+          batch.tombstones().get(from, batch.to()).stream()
+              .map(row -> from + row)
+              .filter(row -> !foreignRows.contains(firstRow + row))
+              .toArray();
       if (rows.length > 0) {
         visitor.accept(
             batch.loadRows().selectColumns(schema.keyIndexes()).selectRows(rows, 0, rows.length));

@@ -26,10 +26,10 @@ class DefinitionSizeTest {
 
   /** A definition of version 1, as it was stored before its size was checked. */
   private record UncheckedDefinition(
-      TableSchema schema,
-      int bucketCount,
-      Map<String, String> options,
-      DefinitionHistory history) {}
+      TableSchema schema, int bucketCount, Map<String, String> options, UncheckedHistory history) {}
+
+  private record UncheckedHistory(
+      long snapshotId, long writerCutoffMillis, List<DefinitionHistory.Revision> revisions) {}
 
   private static TableDefinition createDefinition(ColumnType type) {
     var columns =
@@ -59,7 +59,7 @@ class DefinitionSizeTest {
                     new ColumnDefinition(2, "c" + (index + 1) % 2, STRUCT, true)))
             .toList();
     return new TableDefinition(
-        base.schema(), 1, base.options(), new DefinitionHistory(1, 0, revisions));
+        base.schema(), 1, base.options(), new DefinitionHistory(1, 0, revisions, List.of()));
   }
 
   private static byte[] encodeUnchecked(TableDefinition definition) {
@@ -69,7 +69,10 @@ class DefinitionSizeTest {
                 definition.schema(),
                 1,
                 definition.options().formatOptions(),
-                definition.history()));
+                new UncheckedHistory(
+                    definition.history().snapshotId(),
+                    definition.history().writerCutoffMillis(),
+                    definition.history().revisions())));
     return ByteBuffer.allocate(1 + body.length).put((byte) 1).put(body).array();
   }
 

@@ -2,6 +2,7 @@ package io.foldlake.gateway.actions;
 
 import static io.foldlake.gateway.call.JsonRequest.buildObject;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
@@ -24,13 +25,15 @@ public final class LocateAction {
 
   public static Object locateBuckets(GatewayContext context, JsonRequest request) {
     Long afterSnapshotId =
-        request.allowFields("after_snapshot_id").findSnapshotId("after_snapshot_id");
+        request.allowFields("after_snapshot_id", "current").findSnapshotId("after_snapshot_id");
     TableHandle table = context.openTable(request);
     List<String> owners = table.getBucketOwners();
     RoutingHints hints = table.getRoutingHints();
     return buildObject(
         "bucket_owners",
-        owners,
+        request.getFlag("current")
+            ? owners
+            : BucketNumbers.convertOwners(owners, table.getInitialBucketCount()),
         "commit_gateways",
         hints.commitGateways(),
         "relays",

@@ -3,6 +3,7 @@ package io.foldlake.gateway.actions;
 import static io.foldlake.gateway.call.JsonRequest.buildObject;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
@@ -18,6 +19,7 @@ import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableRescale;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
@@ -52,6 +54,7 @@ public final class TableActions {
     actions.put("list_consumers", this::listConsumers);
     actions.put("delete_consumer", this::deleteConsumer);
     actions.put("run_maintenance", this::runMaintenance);
+    actions.put("rescale_table", this::rescaleTable);
     actions.put("verify_table", this::verifyTable);
   }
 
@@ -101,7 +104,8 @@ public final class TableActions {
     reply.put("row_count", head.snapshot().countLiveRows());
     reply.put("stored_row_count", slices.stream().mapToLong(Slice::rowCount).sum());
     reply.put("data_bytes", head.snapshot().sumDataBytes());
-    reply.put("bucket_count", definition.bucketCount());
+    reply.put("bucket_count", definition.getInitialBucketCount());
+    reply.put("current_bucket_count", buckets.size());
     reply.put(
         "primary_key",
         definition.schema().getKeyColumns().stream().map(ColumnDefinition::name).toList());
@@ -111,7 +115,9 @@ public final class TableActions {
     reply.put(ColumnBinding.SCHEMA_SNAPSHOT_ID, definition.getSchemaSnapshotId());
     reply.put("options", definition.options().formatOptions());
     reply.put("committer", head.state().committerNodeId());
-    reply.put("bucket_owners", bucketOwners);
+    reply.put(
+        "bucket_owners",
+        BucketNumbers.convertOwners(bucketOwners, definition.getInitialBucketCount()));
     return reply;
   }
 
@@ -205,12 +211,34 @@ public final class TableActions {
     return Map.of();
   }
 
+  private Object rescaleTable(JsonRequest request) {
+    long bucketCount =
+        JsonRequest.requireField(
+            "bucket_count",
+            request
+                .allowFields("bucket_count")
+                .findLong("bucket_count", 1, TableDefinition.MAX_BUCKET_COUNT));
+    Snapshot head =
+        TableRescale.rescaleTable(
+            context.openTable(request), (int) bucketCount, request.getName("table"));
+    return buildObject(
+        "snapshot_id", head.getSnapshotId(), "current_bucket_count", head.getBuckets().size());
+  }
+
   private Object verifyTable(JsonRequest request) {
     TableHandle table = context.openTable(request.allowFields("snapshot_id", "buckets"));
-    int bucketCount = table.getDefinition().bucketCount();
-    List<Integer> buckets = request.getBuckets(bucketCount);
+    int initialCount = table.getDefinition().getInitialBucketCount();
+    List<Integer> initialBuckets = request.getBuckets(initialCount);
     Long snapshotId = request.findSnapshotId("snapshot_id");
     try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+      Snapshot snapshot = reader.getSnapshot();
+      int bucketCount = snapshot.getBuckets().size();
+      List<Integer> buckets =
+          initialBuckets.stream()
+              .flatMapToInt(
+                  bucket -> BucketNumbers.streamOverlapping(bucket, initialCount, bucketCount))
+              .boxed()
+              .toList();
       List<String> violations =
           buckets.stream()
               .gather(java.util.stream.Gatherers.windowFixed(PARALLEL_BUCKET_COUNT))
@@ -227,10 +255,9 @@ public final class TableActions {
           violations.add("file=%s has no intact copy".formatted(name));
         }
       }
-      Snapshot snapshot = reader.getSnapshot();
       long rowCount =
           buckets.stream()
-              .mapToLong(bucket -> snapshot.getBuckets().get(bucket).liveRowCount())
+              .mapToLong(bucket -> snapshot.getBuckets().get(bucket).getCountedRows())
               .sum();
       return buildObject(
           "snapshot_id", snapshot.getSnapshotId(), "row_count", rowCount, "violations", violations);

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
+import io.foldlake.table.metadata.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -230,6 +231,21 @@ public final class JsonRequest {
   List<Integer> getProjection(TableSchema schema) {
     return Objects.requireNonNullElseGet(
         findColumnIndexes("columns", schema), () -> listIndexes(schema.columns().size()));
+  }
+
+  /**
+   * Returns the bucket count in the field {@code name}, which is the table's initial one by
+   * default, and else one that it has had up to {@code snapshotId}.
+   */
+  public int getBucketCount(String name, TableDefinition definition, long snapshotId) {
+    int initialCount = definition.getInitialBucketCount();
+    int maxCount = definition.getBucketCountAt(snapshotId);
+    Long count = findLong(name, initialCount, maxCount);
+    if (count != null && (count % initialCount != 0 || maxCount % count != 0)) {
+      throw FoldlakeException.invalidArgument(
+          "%s=%d is not bucket_count=%d times a power of two", name, count, initialCount);
+    }
+    return count == null ? initialCount : count.intValue();
   }
 
   /** Returns the field {@code buckets}; all by default. */

@@ -49,12 +49,16 @@ final class ChangeSender {
       BufferEncoding encoding,
       boolean appendsCommitTime) {}
 
-  /** A batch, which is a view of {@code memory}, with its position in the stream. */
+  /**
+   * A batch, which is a view of {@code memory}, with its position in the stream and the selected
+   * {@code buckets} of its snapshot.
+   */
   record StoredBatch(
       ChangelogBatch batch,
       ByteBuf memory,
       long snapshotId,
       int fileFirstBucket,
+      BitSet buckets,
       boolean endsSnapshot,
       boolean isLive) {}
 
@@ -62,7 +66,7 @@ final class ChangeSender {
   private final ChangelogCache cache;
   private final TableHandle table;
   private final Options options;
-  private final BitSet buckets;
+
   private final List<ColumnDefinition> columns;
   private final BatchSender sender;
 
@@ -86,7 +90,7 @@ final class ChangeSender {
     this.cache = cache;
     this.table = table;
     this.options = options;
-    this.buckets = options.files().buckets();
+
     this.columns = ChangeColumns.appendChangeColumns(options.filter().selectedColumns());
     this.sender =
         new BatchSender(
@@ -119,7 +123,7 @@ final class ChangeSender {
    */
   @Nullable CompletableFuture<?> sendChanges(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    if (batch.countChanges(buckets) == 0) {
+    if (batch.countChanges(stored.buckets()) == 0) {
       skipBatch(stored);
       return null;
     }
@@ -151,11 +155,11 @@ final class ChangeSender {
     ChangelogBatch batch = stored.batch();
     if (conversions.isEmpty()
         || conversions.size() >= MAX_CONVERSION_COUNT
-        || createConverter(batch).estimateResultBytes()
+        || createConverter(stored).estimateResultBytes()
             > cache.getReadAheadBytes(stored.isLive())) {
       return false;
     }
-    if (batch.countChanges(buckets) > 0
+    if (batch.countChanges(stored.buckets()) > 0
         && hasAllColumns(batch)
         && findSendableBatch(stored) == null) {
       var _ = requestConversion(stored);
@@ -192,20 +196,21 @@ final class ChangeSender {
     if (selected == null || !selected.isReadableAs(options.encoding())) {
       return null;
     }
-    int changeCount = batch.countChanges(buckets);
+    int changeCount = batch.countChanges(stored.buckets());
     long otherCount = (long) batch.countChanges() - changeCount;
     boolean isWasteful =
         otherCount > changeCount
             && otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES;
     return isWasteful || (otherCount > 0 && !options.files().acceptsMasks())
         ? null
-        : new SendableBatch(selected, stored.memory(), batch.getRowMask(buckets));
+        : new SendableBatch(selected, stored.memory(), batch.getRowMask(stored.buckets()));
   }
 
-  private BatchConverter createConverter(ChangelogBatch batch) {
+  private BatchConverter createConverter(StoredBatch stored) {
+    ChangelogBatch batch = stored.batch();
     return new BatchConverter(
         batch,
-        batch.getBucketRanges().intersectBuckets(buckets),
+        batch.getBucketRanges().intersectBuckets(stored.buckets()),
         columns,
         options.encoding(),
         options.appendsCommitTime());
@@ -214,9 +219,9 @@ final class ChangeSender {
   private Entry<SendableBatch> requestConversion(StoredBatch stored) {
     return conversions.computeIfAbsent(
         stored.batch(),
-        batch -> {
+        _ -> {
           startDecoding();
-          BatchConverter converter = createConverter(batch);
+          BatchConverter converter = createConverter(stored);
           return cache.acquireEntry(
               converter,
               stored.isLive(),
@@ -256,7 +261,7 @@ final class ChangeSender {
   private void sendBatch(StoredBatch stored, SendableBatch sendable) {
     sender.sendBatch(
         sendable.batch(), sendable.memory(), encodeMetadata(stored, sendable.rowMask()));
-    context.counters().sentChanges.add(stored.batch().countChanges(buckets));
+    context.counters().sentChanges.add(stored.batch().countChanges(stored.buckets()));
   }
 
   private void skipBatch(StoredBatch stored) {
@@ -267,11 +272,12 @@ final class ChangeSender {
 
   private void sendFilteredChanges(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    ChangeFilter.Selection selection = unsentChanges == null ? selectChanges(batch) : unsentChanges;
+    ChangeFilter.Selection selection =
+        unsentChanges == null ? selectChanges(stored) : unsentChanges;
     if (selection.getRowCount() == 0) {
       skipBatch(stored);
     } else if (selection.getRowCount() == batch.countChanges() && hasAllColumns(batch)) {
-      SendableBatch converted = convertBatch(createConverter(batch), stored);
+      SendableBatch converted = convertBatch(createConverter(stored), stored);
       try {
         sendBatch(stored, converted);
       } finally {
@@ -319,7 +325,8 @@ final class ChangeSender {
     }
   }
 
-  private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
+  private ChangeFilter.Selection selectChanges(StoredBatch stored) {
+    ChangelogBatch batch = stored.batch();
     startDecoding();
     ChangeFilter filter = options.filter();
     List<ColumnDefinition> examinedColumns =
@@ -332,6 +339,6 @@ final class ChangeSender {
             filter.selectChanges(
                 batch,
                 column -> cache.getDecodedColumns().decodeColumn(batch, column),
-                batch.selectChanges(buckets)));
+                batch.selectChanges(stored.buckets())));
   }
 }

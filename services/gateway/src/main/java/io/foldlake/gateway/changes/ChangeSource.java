@@ -21,6 +21,7 @@ import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ public final class ChangeSource implements MessageSource {
       long snapshotId,
       boolean endsSnapshot,
       int fileFirstBucket,
+      BitSet buckets,
       @Nullable TableSchema newSchema,
       @Nullable Entry<ChangelogSegment.Content> content) {}
 
@@ -87,7 +89,9 @@ public final class ChangeSource implements MessageSource {
         "end_snapshot_id",
         "columns",
         "buckets",
+        "bucket_count",
         "first_buckets",
+        "first_bucket_count",
         "uncompressed",
         "row_masks",
         "packed",
@@ -120,7 +124,8 @@ public final class ChangeSource implements MessageSource {
     this.files =
         FileSelection.parseSelection(
                 request,
-                latest.bucketCount(),
+                latest,
+                afterSnapshotId,
                 filter.listUsedColumns(),
                 request.getFlag("row_masks"))
             .restrictToKeys(streamed, filter.filters());
@@ -242,7 +247,8 @@ public final class ChangeSource implements MessageSource {
             new Delivery(
                 segment.snapshotId(),
                 unrequestedSegments.isEmpty(),
-                segment.file().getFirstBucket(),
+                segment.selection().getFirstBucket(segment.file()),
+                segment.selection().buckets(),
                 null,
                 acquireContent(segment)));
       } else if (!listings.isEmpty()
@@ -254,7 +260,8 @@ public final class ChangeSource implements MessageSource {
         unrequestedSegments.addAll(changes.segments());
         if (changes.segments().isEmpty()) {
           deliveries.addLast(
-              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null));
+              new Delivery(
+                  listing.snapshotId(), true, 0, files.buckets(), changes.newSchema(), null));
         }
       } else {
         return;
@@ -332,6 +339,7 @@ public final class ChangeSource implements MessageSource {
         content.memory(),
         delivery.snapshotId(),
         delivery.fileFirstBucket(),
+        delivery.buckets(),
         delivery.endsSnapshot() && batchIndex == content.batches().size() - 1,
         isLive(delivery.snapshotId()));
   }

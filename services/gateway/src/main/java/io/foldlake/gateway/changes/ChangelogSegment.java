@@ -7,6 +7,7 @@ import io.foldlake.gateway.memory.DirectMemory;
 import io.foldlake.runtime.LoadingCache;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.TableDefinition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -21,9 +22,16 @@ import java.util.function.Supplier;
  * one. From another node it has only the selected columns and buckets. From this node it has all,
  * so that readers with any selection share one read, unless the reader filters by key. See
  * journal/single-stream.md.
+ *
+ * @param selection in the bucket count of the snapshot
  */
 record ChangelogSegment(
-    TableHandle table, long snapshotId, ChangelogFile file, Key key, Supplier<BitSet> skippedRows) {
+    TableHandle table,
+    long snapshotId,
+    ChangelogFile file,
+    FileSelection selection,
+    Key key,
+    Supplier<BitSet> skippedRows) {
   /** Identifies the content of a segment among those of all tables. */
   record Key(
       String tableId,
@@ -41,10 +49,11 @@ record ChangelogSegment(
    * Blocks, but reads no changelog file.
    */
   static List<ChangelogSegment> listSegments(
-      TableHandle table, long snapshotId, FileSelection selection) {
+      TableHandle table, long snapshotId, FileSelection requested) {
     List<ChangelogFile> files = table.getChangelogFiles(snapshotId);
-    List<ColumnDefinition> allColumns =
-        table.getDefinition().revertColumnsTo(snapshotId).schema().columns();
+    TableDefinition latest = table.getDefinition();
+    FileSelection selection = requested.convertBuckets(latest.getBucketCountAt(snapshotId));
+    List<ColumnDefinition> allColumns = latest.revertColumnsTo(snapshotId).schema().columns();
     List<ColumnDefinition> selectedColumns = selection.selectColumns(allColumns);
     LoadingCache<ChangelogFile, BitSet> skippedRowsByFile = new LoadingCache<>(1, _ -> 0);
     List<ChangelogSegment> segments = new ArrayList<>();
@@ -66,7 +75,7 @@ record ChangelogSegment(
       for (int index = 0; index < segmentCount; index++) {
         Key key =
             new Key(table.getTableId(), file.file().id(), index, columns, buckets, acceptsMasks);
-        segments.add(new ChangelogSegment(table, snapshotId, file, key, skippedRows));
+        segments.add(new ChangelogSegment(table, snapshotId, file, selection, key, skippedRows));
       }
     }
     return segments;

@@ -2,6 +2,7 @@ package io.foldlake.gateway.changes;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.gateway.call.JsonRequest;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changelog files that one stream reads, and their buckets and columns that it needs.
  *
+ * @param bucketCount the count among which {@code buckets} are numbered, as {@code
+ *     firstBucketCount} is for {@code firstBuckets}
  * @param firstBuckets for one partition of a reader, the first buckets of its files; else null.
  *     Disjoint sets divide the files of every snapshot, whoever owned their buckets at the time
  * @param isByKey whether a filter on the key has excluded buckets
@@ -23,25 +26,37 @@ import org.jspecify.annotations.Nullable;
  */
 record FileSelection(
     BitSet buckets,
+    int bucketCount,
     @Nullable BitSet firstBuckets,
+    int firstBucketCount,
     Set<Integer> fieldIds,
     boolean isByKey,
     boolean acceptsMasks) {
   static FileSelection parseSelection(
-      JsonRequest request, int bucketCount, List<ColumnDefinition> columns, boolean acceptsMasks) {
-    List<Integer> firstBuckets = request.findBuckets("first_buckets", bucketCount);
+      JsonRequest request,
+      TableDefinition latest,
+      long afterSnapshotId,
+      List<ColumnDefinition> columns,
+      boolean acceptsMasks) {
+    // A file cannot be divided into more buckets than its snapshot has.
+    int bucketCount = request.getBucketCount("bucket_count", latest, afterSnapshotId);
+    int firstBucketCount = request.getBucketCount("first_bucket_count", latest, Long.MAX_VALUE);
+    List<Integer> firstBuckets = request.findBuckets("first_buckets", firstBucketCount);
     return new FileSelection(
         toBitSet(request.getBuckets(bucketCount)),
+        bucketCount,
         firstBuckets == null ? null : toBitSet(firstBuckets),
+        firstBucketCount,
         getFieldIds(columns),
         false,
         acceptsMasks);
   }
 
-  static FileSelection selectAllFiles(List<ColumnDefinition> columns) {
+  static FileSelection selectAllFiles(int bucketCount, List<ColumnDefinition> columns) {
     BitSet buckets = new BitSet();
-    buckets.set(0, TableDefinition.MAX_BUCKET_COUNT);
-    return new FileSelection(buckets, null, getFieldIds(columns), false, false);
+    buckets.set(0, bucketCount);
+    return new FileSelection(
+        buckets, bucketCount, null, bucketCount, getFieldIds(columns), false, false);
   }
 
   /** Keeps the buckets that can have rows that match {@code filters}. */
@@ -50,8 +65,34 @@ record FileSelection(
     if (matching.cardinality() == definition.bucketCount()) {
       return this;
     }
-    matching.and(buckets);
-    return new FileSelection(matching, firstBuckets, fieldIds, true, acceptsMasks);
+    matching.and(convertBuckets(definition.bucketCount()).buckets);
+    return new FileSelection(
+        matching,
+        definition.bucketCount(),
+        firstBuckets,
+        firstBucketCount,
+        fieldIds,
+        true,
+        acceptsMasks);
+  }
+
+  /** Returns the selection for the files of a snapshot that has {@code newCount} buckets. */
+  FileSelection convertBuckets(int newCount) {
+    return newCount == bucketCount
+        ? this
+        : new FileSelection(
+            BucketNumbers.convertBuckets(buckets, bucketCount, newCount),
+            newCount,
+            firstBuckets,
+            firstBucketCount,
+            fieldIds,
+            isByKey,
+            acceptsMasks);
+  }
+
+  /** Returns the first bucket of a file of {@link #bucketCount}, as the reader numbers it. */
+  int getFirstBucket(ChangelogFile file) {
+    return BucketNumbers.convertBucket(file.getFirstBucket(), bucketCount, firstBucketCount);
   }
 
   boolean isPartition() {
@@ -59,7 +100,7 @@ record FileSelection(
   }
 
   boolean includesFile(ChangelogFile file) {
-    return (firstBuckets == null || firstBuckets.get(file.getFirstBucket()))
+    return (firstBuckets == null || firstBuckets.get(getFirstBucket(file)))
         && buckets.intersects(file.buckets());
   }
 

@@ -31,7 +31,9 @@ public record SqlChangelogs(Scheduler scheduler) implements ChangelogAccess {
       List<ColumnDefinition> columns,
       List<ColumnFilter> filters,
       long endSnapshotId) {
-    FileSelection files = FileSelection.selectAllFiles(columns).restrictToKeys(definition, filters);
+    FileSelection files =
+        FileSelection.selectAllFiles(definition.bucketCount(), columns)
+            .restrictToKeys(definition, filters);
     int readAheadCount = files.isByKey() ? KEY_READ_AHEAD_COUNT : 0;
     Map<Long, CompletableFuture<Stream<ChangelogBatch>>> startedReads = new HashMap<>();
     return snapshotId -> {

@@ -1,6 +1,7 @@
 package io.foldlake.gateway.scan;
 
 import io.foldlake.changelog.arrow.BufferEncoding;
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
@@ -55,7 +56,7 @@ public final class ScanSource implements MessageSource {
   /** Consecutive rows of a bucket; {@code remainder} is null after its last row. */
   private record Chunk(List<RowBatch> batches, @Nullable Iterator<RowBatch> remainder) {}
 
-  /** The chunk of a bucket that is being read or waits to be sent. */
+  /** The chunk of one of the snapshot's buckets that is being read or waits to be sent. */
   private record PendingChunk(int bucket, CompletableFuture<Chunk> result) {}
 
   private final GatewayContext context;
@@ -64,6 +65,10 @@ public final class ScanSource implements MessageSource {
   private final List<ColumnFilter> filters;
   private final Iterator<Integer> unstartedBuckets;
   private final BitSet matchingBuckets;
+
+  /** The number of the snapshot's buckets that make up one bucket of the request. */
+  private final int splitFactor;
+
   private final int parallelBucketCount;
   private final boolean isOrdered;
   private final boolean scansDeletedKeys;
@@ -84,6 +89,7 @@ public final class ScanSource implements MessageSource {
         "columns",
         "filter",
         "buckets",
+        "bucket_count",
         "ordered",
         "compressed",
         "totals",
@@ -95,7 +101,8 @@ public final class ScanSource implements MessageSource {
     this.isOrdered = request.getFlag("ordered");
     this.scansDeletedKeys = request.getFlag("deleted_keys");
     if (scansDeletedKeys) {
-      request.allowFields("snapshot_id", "buckets", "ordered", "compressed", "deleted_keys");
+      request.allowFields(
+          "snapshot_id", "buckets", "bucket_count", "ordered", "compressed", "deleted_keys");
     }
     boolean isCompressed = request.getFlag("compressed");
     this.snapshot = table.openSnapshotLazily(request.findSnapshotId("snapshot_id"));
@@ -109,9 +116,20 @@ public final class ScanSource implements MessageSource {
       this.columnIndexes =
           scansDeletedKeys ? listDeletedKeyColumns(definition) : binding.selectIndexes(schema);
       this.filters = binding.parseFilters(schema);
-      var buckets = request.getBuckets(definition.bucketCount());
+      int requestedCount = request.getBucketCount("bucket_count", stored, Long.MAX_VALUE);
+      this.splitFactor = stored.bucketCount() / requestedCount;
+      List<Integer> buckets =
+          request.getBuckets(requestedCount).stream()
+              .flatMapToInt(bucket ->
+                  BucketNumbers.streamOverlapping(bucket, requestedCount, stored.bucketCount()))
+              .boxed()
+              .toList();
       this.unstartedBuckets = buckets.iterator();
-      this.matchingBuckets = KeyFilters.findBuckets(definition, filters);
+      this.matchingBuckets =
+          BucketNumbers.convertBuckets(
+              KeyFilters.findBuckets(definition, filters),
+              definition.bucketCount(),
+              stored.bucketCount());
       List<Long> readAheadBytes =
           buckets.stream()
               .filter(matchingBuckets::get)
@@ -204,8 +222,8 @@ public final class ScanSource implements MessageSource {
     }
     sendChunk(
         chunk.batches(),
-        isOrdered && remainder == null
-            ? BatchSender.encodeMetadata("end_of_bucket", next.bucket())
+        isOrdered && remainder == null && (next.bucket() + 1) % splitFactor == 0
+            ? BatchSender.encodeMetadata("end_of_bucket", next.bucket() / splitFactor)
             : null);
     return READY;
   }

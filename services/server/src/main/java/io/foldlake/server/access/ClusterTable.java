@@ -103,6 +103,11 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
+  public int getInitialBucketCount() {
+    return table.initialDefinition().bucketCount();
+  }
+
+  @Override
   public TableState readState() {
     return resolver.readState();
   }

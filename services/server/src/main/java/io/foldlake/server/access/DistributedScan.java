@@ -1,5 +1,6 @@
 package io.foldlake.server.access;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
@@ -123,9 +124,14 @@ final class DistributedScan implements PlanResults {
   }
 
   private String findNode(List<String> owners, int bucket) {
-    return owners.isEmpty() || context.isSuspected(owners.get(bucket))
-        ? context.getLocalNodeId()
-        : owners.get(bucket);
+    if (owners.isEmpty()) {
+      return context.getLocalNodeId();
+    }
+    String owner =
+        owners.get(
+            BucketNumbers.convertBucket(
+                bucket, target.snapshot().getBuckets().size(), owners.size()));
+    return context.isSuspected(owner) ? context.getLocalNodeId() : owner;
   }
 
   @Override

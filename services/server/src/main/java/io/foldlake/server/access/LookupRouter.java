@@ -2,6 +2,7 @@ package io.foldlake.server.access;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
@@ -352,7 +353,8 @@ final class LookupRouter {
 
   private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
     channel.markInUse();
-    List<String> owners = channel.getBucketOwners();
+    List<String> owners =
+        BucketNumbers.convertOwners(channel.getBucketOwners(), definition.bucketCount());
     SortedMap<String, Part> parts = new TreeMap<>();
     if (keyRows.rowCount() == 0) {
       parts.put(context.getLocalNodeId(), new Part());

@@ -71,10 +71,9 @@ final class PinnedSnapshotReader implements SnapshotReader {
   }
 
   @Override
-  public Tombstones.Versions lookUpTombstones(int bucket, RowBatch keyRows) {
+  public Tombstones.Versions lookUpTombstones(RowBatch keyRows) {
     return readFiles(() ->
-        engine.lookUpTombstones(
-            snapshot.getDefinition(), snapshot.getBuckets().get(bucket), keyRows));
+        engine.lookUpTombstones(snapshot.getDefinition(), snapshot.getBuckets()::get, keyRows));
   }
 
   @Override
@@ -94,8 +93,9 @@ final class PinnedSnapshotReader implements SnapshotReader {
 
   @Override
   public RoaringBitmap readDeletedRows(int bucket, int runIndex, Slice slice) {
-    return readFiles(
-        () -> engine.readDeletedRows(snapshot.getBuckets().get(bucket), runIndex, slice));
+    return readFiles(() ->
+        engine.readDeletedRows(
+            snapshot.getDefinition(), snapshot.getBuckets().get(bucket), runIndex, slice));
   }
 
   @Override

@@ -37,7 +37,7 @@ public interface SnapshotReader extends AutoCloseable {
   Iterator<RowBatch> scanDeletedKeys(int bucket);
 
   /** See {@link TableEngine#lookUpTombstones}. */
-  Tombstones.Versions lookUpTombstones(int bucket, RowBatch keyRows);
+  Tombstones.Versions lookUpTombstones(RowBatch keyRows);
 
   /** See {@link TableEngine#visitTombstoneKeys}. */
   void visitTombstoneKeys(int bucket, Consumer<RowBatch> visitor);

@@ -42,6 +42,9 @@ public interface TableHandle {
    */
   TableDefinition getDefinition();
 
+  /** Returns the bucket count of the table's creation. Does not block. */
+  int getInitialBucketCount();
+
   /** The coordinator's state and the latest snapshot, from one linearizable read. */
   record TableHead(TableState state, Snapshot snapshot) {}
 
@@ -178,7 +181,10 @@ public interface TableHandle {
   /** Returns the conversion of cluster times into the wall-clock times that users see. */
   ClockSteps getClockSteps();
 
-  /** Returns the node id of each bucket's owner, as a locality hint; empty when unknown. */
+  /**
+   * Returns the node id of each bucket's owner, as a locality hint; empty when unknown. After a
+   * rescale its size can differ from any snapshot's bucket count.
+   */
   List<String> getBucketOwners();
 
   /** Returns the hints that came with {@link #getBucketOwners}. */

@@ -1,5 +1,6 @@
 package io.foldlake.server.api;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,11 +164,7 @@ public final class TableRestore {
         commit.requireTableName(tableName);
       }
       TableRestore restore = new TableRestore(table, getLaterDefinition(target, base), commit);
-      for (BucketState bucket : base.getSnapshot().getBuckets()) {
-        if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
-          restore.restoreBucket(bucket.bucket(), target, base);
-        }
-      }
+      restore.restoreBuckets(target, base);
       long baseId = base.getSnapshot().getSnapshotId();
       CommitResult result =
           Futures.join(
@@ -202,44 +200,64 @@ public final class TableRestore {
     return reader.getSnapshot().getDefinition().schema();
   }
 
-  private void restoreBucket(int bucket, SnapshotReader target, SnapshotReader base) {
-    List<Integer> columnIndexes =
-        IntStream.range(0, getSchema(target).columns().size()).boxed().toList();
-    target
-        .scanBucket(bucket, columnIndexes, List.of())
-        .forEachRemaining(rows ->
-            appendUpserts(SchemaConversion.convertRows(rows, getSchema(target), schema), base));
-    base.scanBucket(bucket, getSchema(base).keyIndexes(), List.of())
-        .forEachRemaining(keyRows -> {
-          RowBatch keys = removeLiveKeys(keyRows, target);
-          appendDeletes(keys, versionIndex < 0 ? null : readDeleteVersions(bucket, target, keys));
-          deleteCount += keys.rowCount();
-        });
-    if (versionIndex >= 0) {
-      restoreTombstones(bucket, target, base);
+  /** Reads each bucket of both snapshots at most once, also if their bucket counts differ. */
+  private void restoreBuckets(SnapshotReader target, SnapshotReader base) {
+    List<BucketState> targetStates = target.getSnapshot().getBuckets();
+    List<BucketState> baseStates = base.getSnapshot().getBuckets();
+    int bucketCount = Math.min(targetStates.size(), baseStates.size());
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      if (targetStates.size() != baseStates.size()
+          || targetStates.get(bucket).version() != baseStates.get(bucket).version()) {
+        int[] targetBuckets =
+            BucketNumbers.streamOverlapping(bucket, bucketCount, targetStates.size()).toArray();
+        int[] baseBuckets =
+            BucketNumbers.streamOverlapping(bucket, bucketCount, baseStates.size()).toArray();
+        Arrays.stream(targetBuckets).forEach(scanned -> restoreRows(scanned, target, base));
+        Arrays.stream(baseBuckets).forEach(scanned -> deleteAddedRows(scanned, target, base));
+        if (versionIndex >= 0) {
+          restoreTombstones(target, targetBuckets, base, baseBuckets);
+        }
+      }
     }
   }
 
+  private void restoreRows(int targetBucket, SnapshotReader target, SnapshotReader base) {
+    List<Integer> columnIndexes =
+        IntStream.range(0, getSchema(target).columns().size()).boxed().toList();
+    target
+        .scanBucket(targetBucket, columnIndexes, List.of())
+        .forEachRemaining(rows ->
+            appendUpserts(SchemaConversion.convertRows(rows, getSchema(target), schema), base));
+  }
+
+  private void deleteAddedRows(int baseBucket, SnapshotReader target, SnapshotReader base) {
+    base.scanBucket(baseBucket, getSchema(base).keyIndexes(), List.of())
+        .forEachRemaining(keyRows -> {
+          RowBatch keys = removeLiveKeys(keyRows, target);
+          appendDeletes(keys, versionIndex < 0 ? null : readDeleteVersions(target, keys));
+          deleteCount += keys.rowCount();
+        });
+  }
+
   /** Joins the tombstones of many runs, because each lookup searches every run of the bucket. */
-  private void restoreTombstones(int bucket, SnapshotReader target, SnapshotReader base) {
+  private void restoreTombstones(
+      SnapshotReader target, int[] targetBuckets, SnapshotReader base, int[] baseBuckets) {
     List<RowBatch> batches = new ArrayList<>();
     Runnable restoreBatches =
         () -> {
           RowBatch keys = RowBatch.concatenateBatches(batches);
-          restoreDeleteVersions(
-              bucket, removeLiveKeys(removeLiveKeys(keys, target), base), target, base);
+          restoreDeleteVersions(removeLiveKeys(removeLiveKeys(keys, target), base), target, base);
           batches.clear();
         };
-    for (SnapshotReader snapshot : List.of(target, base)) {
-      snapshot.visitTombstoneKeys(
-          bucket,
-          keyRows -> {
-            batches.add(keyRows);
-            if (batches.stream().mapToLong(RowBatch::getSizeBytes).sum() >= TOMBSTONE_BATCH_BYTES) {
-              restoreBatches.run();
-            }
-          });
-    }
+    Consumer<RowBatch> addKeys =
+        keyRows -> {
+          batches.add(keyRows);
+          if (batches.stream().mapToLong(RowBatch::getSizeBytes).sum() >= TOMBSTONE_BATCH_BYTES) {
+            restoreBatches.run();
+          }
+        };
+    Arrays.stream(targetBuckets).forEach(bucket -> target.visitTombstoneKeys(bucket, addKeys));
+    Arrays.stream(baseBuckets).forEach(bucket -> base.visitTombstoneKeys(bucket, addKeys));
     if (!batches.isEmpty()) {
       restoreBatches.run();
     }
@@ -265,10 +283,9 @@ public final class TableRestore {
   }
 
   /** Gives keys that have a row in neither snapshot the delete version of {@code target}. */
-  private void restoreDeleteVersions(
-      int bucket, RowBatch keys, SnapshotReader target, SnapshotReader base) {
-    LongColumn versions = readDeleteVersions(bucket, target, keys);
-    LongColumn baseVersions = readDeleteVersions(bucket, base, keys);
+  private void restoreDeleteVersions(RowBatch keys, SnapshotReader target, SnapshotReader base) {
+    LongColumn versions = readDeleteVersions(target, keys);
+    LongColumn baseVersions = readDeleteVersions(base, keys);
     int[] rows =
         IntStream.range(0, keys.rowCount())
             .filter(row ->
@@ -284,11 +301,11 @@ public final class TableRestore {
   }
 
   /** Returns the version of each key's tombstone, or null if it has none. */
-  private LongColumn readDeleteVersions(int bucket, SnapshotReader snapshot, RowBatch keys) {
+  private LongColumn readDeleteVersions(SnapshotReader snapshot, RowBatch keys) {
     long[] versions = new long[keys.rowCount()];
     long[] validity = new long[Math.ceilDiv(keys.rowCount(), Long.SIZE)];
     if (keys.rowCount() > 0) {
-      Tombstones.Versions tombstones = snapshot.lookUpTombstones(bucket, keys);
+      Tombstones.Versions tombstones = snapshot.lookUpTombstones(keys);
       tombstones.keys().stream().forEach(row -> versions[row] = tombstones.versions()[row]);
       validity = Arrays.copyOf(tombstones.keys().toLongArray(), validity.length);
     }

@@ -1,5 +1,6 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.BitSet;
 final class AdmissionControl {
   private static final long PAUSE_PER_RUN_NANOS = CommitQueue.GROUP_INTERVAL_NANOS;
 
-  private final long[] lastCommitNanos;
+  private long[] lastCommitNanos;
 
   AdmissionControl(int bucketCount, long nowNanos) {
     lastCommitNanos = new long[bucketCount];
@@ -26,6 +27,7 @@ final class AdmissionControl {
   BitSet findDelayedBuckets(Snapshot head, long nowNanos) {
     int maxRunCount = head.getDefinition().options().maxSortedRuns();
     int pacedRunCount = head.getDefinition().options().getPacedSortedRuns();
+    followBucketCount(head.getBuckets().size());
     BitSet buckets = new BitSet();
     for (BucketState state : head.getBuckets()) {
       int runCount = state.runs().size();
@@ -52,6 +54,16 @@ final class AdmissionControl {
     head.getBuckets()
         .forEach(state -> buckets.set(state.bucket(), state.runs().size() >= maxRunCount));
     return buckets;
+  }
+
+  private void followBucketCount(int bucketCount) {
+    long[] previous = lastCommitNanos;
+    if (previous.length < bucketCount) {
+      lastCommitNanos = new long[bucketCount];
+      Arrays.setAll(
+          lastCommitNanos,
+          bucket -> previous[BucketNumbers.convertBucket(bucket, bucketCount, previous.length)]);
+    }
   }
 
   void recordCommits(BitSet buckets, long closeNanos) {

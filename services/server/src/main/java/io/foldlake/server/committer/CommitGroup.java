@@ -399,6 +399,16 @@ final class CommitGroup {
       hasBacklog = true;
       return false;
     }
+    if (!commit.followBucketCount(base.getDefinition().bucketCount())) {
+      commit.failCommit(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "table=%s has current_bucket_count=%d, but the commit was staged for bucket_count=%d"
+              .formatted(
+                  tableName,
+                  base.getDefinition().bucketCount(),
+                  commit.getDescriptor().bucketCount()));
+      return false;
+    }
     if (commit.getDescriptor().sizeBytes() > 0
         && outgrownBySchemaId.computeIfAbsent(
             commit.getDescriptor().schemaSnapshotId(), this::isSchemaOutgrown)) {

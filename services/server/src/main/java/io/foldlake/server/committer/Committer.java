@@ -84,7 +84,8 @@ final class Committer {
     term =
         new CommitterTerm(
             state, table::tableName, () -> context.coordinator().getTable(table.tableId()));
-    assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
+    assignment =
+        new OwnerAssignment(context, table, settings.bytesPerOwner(), head.getBuckets().size());
     sessions = new GatewaySessions(head, assignment);
     sequencer =
         new CommitSequencer(

@@ -25,14 +25,19 @@ final class FullCompaction {
   /** What the requests wait for: the buckets to merge, and the ids of the files to vacate. */
   record RemainingWork(BitSet buckets, SortedSet<Long> fileIds) {}
 
-  private final Snapshot start;
+  private Snapshot start;
   private final CompletableFuture<Empty> completion;
   private final SortedMap<Integer, StartRuns> remainingBuckets = new TreeMap<>();
   private final Set<Long> remainingFileIds = new HashSet<>();
 
   FullCompaction(Snapshot start, CompletableFuture<Empty> completion) {
-    this.start = start;
     this.completion = completion;
+    this.start = start;
+    listStartRuns();
+  }
+
+  private void listStartRuns() {
+    remainingFileIds.clear();
     start.getBuckets().forEach(state -> remainingBuckets.put(state.bucket(), new StartRuns(state)));
   }
 
@@ -55,6 +60,10 @@ final class FullCompaction {
 
   /** Completes the request, and returns true, once no work remains. */
   boolean completeIfDone(Snapshot head) {
+    if (head.getBuckets().size() != start.getBuckets().size()) {
+      start = head;
+      listStartRuns();
+    }
     boolean wasMerging = !remainingBuckets.isEmpty();
     remainingBuckets.forEach((bucket, runs) -> runs.followState(head.getBuckets().get(bucket)));
     remainingBuckets

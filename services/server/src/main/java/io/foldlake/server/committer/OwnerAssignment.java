@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
@@ -59,11 +60,11 @@ final class OwnerAssignment {
   private final Map<String, Long> fetchFailureNanos = new HashMap<>();
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
   private final SilentWorkers silentWorkers = new SilentWorkers();
-  private final BucketHandover handover = new BucketHandover();
+  private BucketHandover handover = new BucketHandover();
   private final OwnerBalancer balancer;
   private final RelayBalancer relayBalancer;
   private final CommitGateways commitGateways;
-  private final long[] bucketBytes;
+  private long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
   private List<List<String>> bucketReplicas = List.of();
@@ -84,11 +85,11 @@ final class OwnerAssignment {
       Map<String, Integer> returnSteps,
       int ownerCount) {}
 
-  OwnerAssignment(ServerContext context, LocalTable table, long bytesPerOwner) {
+  OwnerAssignment(ServerContext context, LocalTable table, long bytesPerOwner, int bucketCount) {
     this.context = context;
     this.table = table;
     this.bytesPerOwner = bytesPerOwner;
-    bucketBytes = new long[table.initialDefinition().bucketCount()];
+    bucketBytes = new long[bucketCount];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
     balancer = new OwnerBalancer(nextSizeCheckNanos);
     relayBalancer = new RelayBalancer(nextSizeCheckNanos);
@@ -114,6 +115,7 @@ final class OwnerAssignment {
   /** Brings the assignment up to date with the view, the exclusions and the size of the table. */
   void updateAssignment(Snapshot head) {
     long nowNanos = context.scheduler().getNanoTime();
+    followBucketCount(head.getBuckets().size(), nowNanos);
     ClusterView view = context.membership().getView().withoutTables();
     for (String nodeId : view.suspectedNodeIds()) {
       // A paused process answers the probe later, while that of a killed one fails.
@@ -176,10 +178,7 @@ final class OwnerAssignment {
       areHintsDue = true;
       availableWorkers = new HashSet<>(workers);
       availableWorkers.removeAll(excludedUntilNanos.keySet());
-      bucketReplicas =
-          IntStream.range(0, bucketBytes.length)
-              .mapToObj(bucket -> context.store().getReplicaNodeIds(table.tableId(), bucket))
-              .toList();
+      bucketReplicas = listReplicas();
       targetOwners =
           ReturningWorkers.limitMoves(
               bucketOwners,
@@ -206,6 +205,25 @@ final class OwnerAssignment {
     if (areHintsDue) {
       updateHints(nowNanos);
     }
+  }
+
+  /** Both halves of a split bucket stay with its owner, whose caches have their shared slices. */
+  private void followBucketCount(int bucketCount, long nowNanos) {
+    if (bucketCount != bucketBytes.length) {
+      bucketBytes = new long[bucketCount];
+      nextSizeCheckNanos = nowNanos;
+      bucketReplicas = listReplicas();
+      handover = new BucketHandover();
+      balancer.clearMoves();
+      inputs = null;
+      setBucketOwners(BucketNumbers.convertOwners(bucketOwners, bucketCount));
+    }
+  }
+
+  private List<List<String>> listReplicas() {
+    return IntStream.range(0, bucketBytes.length)
+        .mapToObj(bucket -> context.store().getReplicaNodeIds(table.tableId(), bucket))
+        .toList();
   }
 
   private void updateHints(long nowNanos) {
@@ -259,10 +277,8 @@ final class OwnerAssignment {
 
   /** Continues from the owners of an earlier term, whose caches are warm. */
   void adoptOwners(List<String> owners) {
-    if (owners.size() == bucketBytes.length) {
-      setBucketOwners(owners);
-      inputs = null;
-    }
+    setBucketOwners(BucketNumbers.convertOwners(owners, bucketBytes.length));
+    inputs = null;
   }
 
   /** Adds the owners that share a backlog of commits, and so spares one owner a long prepare. */
@@ -272,8 +288,7 @@ final class OwnerAssignment {
   }
 
   private void addOwners(long sizeBytes) {
-    while (ownerCount < table.initialDefinition().bucketCount()
-        && sizeBytes > ownerCount * bytesPerOwner) {
+    while (ownerCount < bucketBytes.length && sizeBytes > ownerCount * bytesPerOwner) {
       ownerCount *= 2;
     }
   }
@@ -285,7 +300,7 @@ final class OwnerAssignment {
   OwnerAssignment copyForCommit(Snapshot head, long sizeBytes) {
     addOwners(sizeBytes);
     updateAssignment(head);
-    OwnerAssignment copy = new OwnerAssignment(context, table, bytesPerOwner);
+    OwnerAssignment copy = new OwnerAssignment(context, table, bytesPerOwner, bucketBytes.length);
     copy.ownerCount = ownerCount;
     copy.excludedUntilNanos.putAll(excludedUntilNanos);
     copy.bucketOwners = bucketOwners;
@@ -301,7 +316,7 @@ final class OwnerAssignment {
   }
 
   private List<String> computeOwners(ClusterView view) {
-    int bucketCount = table.initialDefinition().bucketCount();
+    int bucketCount = bucketBytes.length;
     List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
     if (excludedUntilNanos.keySet().containsAll(workers)) {
       return Collections.nCopies(bucketCount, context.getLocalNodeId());

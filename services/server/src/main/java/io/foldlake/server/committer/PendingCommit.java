@@ -17,8 +17,8 @@ final class PendingCommit {
 
   private final String gatewayNodeId;
   private final Consumer<CommitterProtocol.CommitOutcome> outcomeListener;
-  private final CommitterProtocol.CommitDescriptor descriptor;
-  private final BitSet buckets;
+  private volatile CommitterProtocol.CommitDescriptor descriptor;
+  private volatile BitSet buckets;
   private @Nullable Long delayedSinceNanos;
   private @Nullable GracePeriod gatewayGrace;
   private boolean isResolved;
@@ -54,6 +54,20 @@ final class PendingCommit {
 
   CommitterProtocol.CommitDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /**
+   * Converts the commit to the table's {@code bucketCount}, and returns whether that is possible.
+   * Spill files are sorted by the buckets of their time.
+   */
+  boolean followBucketCount(int bucketCount) {
+    boolean isConvertible =
+        descriptor.bucketCount() < bucketCount && descriptor.samples().isEmpty();
+    if (isConvertible) {
+      descriptor = descriptor.withBucketCount(bucketCount);
+      buckets = BitSet.valueOf(descriptor.buckets());
+    }
+    return descriptor.bucketCount() == bucketCount;
   }
 
   /** Returns the buckets that the commit changes, which are none after a conflict. */

@@ -161,7 +161,7 @@ final class Preparer {
       TableEngine.PrepareBase base,
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
-    List<Chunk> plannedChunks = planChunks(request, buckets, settings.maxChunkBytes());
+    List<Chunk> plannedChunks = planChunks(request, base, buckets, settings.maxChunkBytes());
     long totalBytes = plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum();
     PrepareMemory.Account account = memory.openAccount(totalBytes);
     // Files that wait for slow storage must stay within the budget, if together they can exceed it.
@@ -193,8 +193,8 @@ final class Preparer {
       TableEngine.PrepareBase base,
       PrepareTimer timer) {
     BitSet buckets = request.base().toBucketSet();
-    var baseStates = new ConditionBases(table, request);
-    List<Chunk> chunks = planChunks(request, buckets, settings.maxChunkBytes());
+    var baseStates = new ConditionBases(table, request, base.definition().bucketCount());
+    List<Chunk> chunks = planChunks(request, base, buckets, settings.maxChunkBytes());
     PrepareMemory.Account account =
         memory.openAccount(chunks.stream().mapToLong(Chunk::sizeBytes).sum());
     return Vote.combineVotes(
@@ -245,6 +245,7 @@ final class Preparer {
     runTasks(
             planChunks(
                 request,
+                base,
                 missingBuckets,
                 Math.ceilDiv(settings.maxChunkBytes(), EARLY_CHUNKS_PER_CHUNK)),
             taskCount,
@@ -287,7 +288,10 @@ final class Preparer {
   }
 
   private List<Chunk> planChunks(
-      OwnerProtocol.PrepareRequest request, BitSet buckets, long maxChunkBytes) {
+      OwnerProtocol.PrepareRequest request,
+      TableEngine.PrepareBase base,
+      BitSet buckets,
+      long maxChunkBytes) {
     if (request.stageGroups().isEmpty() || buckets.isEmpty()) {
       return List.of();
     }
@@ -325,13 +329,19 @@ final class Preparer {
     }
     chunks.add(new Chunk(from, KeyPosition.atBucketStart(buckets.length()), sizeBytes));
     return chunks.stream()
-        .flatMap(chunk -> splitChunk(request, buckets, chunk, maxChunkBytes).stream())
+        .flatMap(chunk ->
+            splitChunk(request, buckets, base.definition().bucketCount(), chunk, maxChunkBytes)
+                .stream())
         .toList();
   }
 
   /** Lets the gateways divide an oversized chunk whose keys share a prefix as long as a sample. */
   private List<Chunk> splitChunk(
-      OwnerProtocol.PrepareRequest request, BitSet buckets, Chunk chunk, long maxChunkBytes) {
+      OwnerProtocol.PrepareRequest request,
+      BitSet buckets,
+      int bucketCount,
+      Chunk chunk,
+      long maxChunkBytes) {
     if (chunk.sizeBytes() <= maxChunkBytes || !SizeSample.isTruncated(chunk.from())) {
       return List.of(chunk);
     }
@@ -343,7 +353,7 @@ final class Preparer {
       for (OwnerProtocol.StageGroup group : request.stageGroups()) {
         var range =
             new StagingProtocol.FetchRequest(
-                group.stageIds(), buckets.toLongArray(), from, to, null);
+                group.stageIds(), buckets.toLongArray(), bucketCount, from, to, null);
         to =
             awaitResponse(
                 group,
@@ -387,6 +397,7 @@ final class Preparer {
                     new StagingProtocol.FetchRequest(
                         group.stageIds(),
                         buckets.toLongArray(),
+                        base.definition().bucketCount(),
                         chunk.from(),
                         chunk.to(),
                         group.hasEarlierSchema() ? base.definition().schema() : null),

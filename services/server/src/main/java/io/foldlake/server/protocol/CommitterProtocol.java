@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
@@ -12,6 +13,7 @@ import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,7 @@ public final class CommitterProtocol {
   /**
    * What the committer knows of a staged commit.
    *
-   * @param buckets the bit set of the buckets that have rows
+   * @param buckets the bit set of the buckets that can have rows, among {@code bucketCount}
    * @param samples for a spilled commit, the distribution of its rows; else none
    * @param keySamples random rows of those in memory, each for an equal size; mostly none
    * @param schemaSnapshotId identifies the schema of the staged rows
@@ -74,6 +76,7 @@ public final class CommitterProtocol {
       @Nullable String sourcePosition,
       long sizeBytes,
       long[] buckets,
+      int bucketCount,
       List<SizeSample> samples,
       List<SizeSample> keySamples,
       long schemaSnapshotId,
@@ -112,6 +115,43 @@ public final class CommitterProtocol {
       return replaceContent(computeRestoreHash(targetSnapshotId), null, false, condition);
     }
 
+    /**
+     * Returns this commit, which has not spilled, after its buckets were split up to {@code
+     * newCount}. A key sample can be truncated, so it counts in each bucket that can have it.
+     */
+    public CommitDescriptor withBucketCount(int newCount) {
+      List<SizeSample> newKeySamples =
+          keySamples.stream()
+              .flatMap(sample ->
+                  BucketNumbers.streamOverlapping(sample.position().bucket(), bucketCount, newCount)
+                      .mapToObj(bucket ->
+                          new SizeSample(
+                              new KeyPosition(bucket, sample.position().key()),
+                              sample.sizeBytes())))
+              .toList();
+      return new CommitDescriptor(
+          stageId,
+          writerId,
+          sequence,
+          contentHash,
+          origin,
+          sourcePosition,
+          sizeBytes,
+          BucketNumbers.convertBuckets(BitSet.valueOf(buckets), bucketCount, newCount)
+              .toLongArray(),
+          newCount,
+          samples,
+          newKeySamples,
+          schemaSnapshotId,
+          alteration,
+          columnChecksums,
+          reusedNameHashes,
+          writerEpoch,
+          isTakeover,
+          restore,
+          restoreSummary);
+    }
+
     public boolean isImport() {
       return isTakeover && contentHash == TAKEOVER_HASH;
     }
@@ -134,6 +174,7 @@ public final class CommitterProtocol {
           sourcePosition,
           sizeBytes,
           buckets,
+          bucketCount,
           samples,
           keySamples,
           schemaSnapshotId,

@@ -28,13 +28,15 @@ public final class StagingProtocol {
   private StagingProtocol() {}
 
   /**
-   * Asks for the rows in {@code [from, to)} of the buckets in the bit set {@code buckets}.
+   * Asks for the rows in {@code [from, to)} of the buckets in the bit set {@code buckets}, among
+   * {@code bucketCount}.
    *
    * @param schema the schema to convert the rows to; null if all commits were staged in it
    */
   public record FetchRequest(
       long[] stageIds,
       long[] buckets,
+      int bucketCount,
       KeyPosition from,
       KeyPosition to,
       @Nullable TableSchema schema) {}

@@ -89,7 +89,7 @@ final class PartitionCache {
       if (commit != null
           && isSparseSelection(commit, selectedBucketCount)
           && sizeBytes + commit.sizeBytes() <= MAX_ENTRY_BYTES
-          && (commits.isEmpty() || hasSameSchema(commit, commits.getFirst()))) {
+          && (commits.isEmpty() || hasSameLayout(commit, commits.getFirst()))) {
         commits.add(commit);
         sizeBytes += commit.sizeBytes();
       }
@@ -103,8 +103,9 @@ final class PartitionCache {
         && commit.block().buckets().length <= ownerCount * MAX_COMMIT_ROWS_PER_OWNER;
   }
 
-  private static boolean hasSameSchema(SmallCommit first, SmallCommit second) {
-    return first.definition().getSchemaSnapshotId() == second.definition().getSchemaSnapshotId();
+  private static boolean hasSameLayout(SmallCommit first, SmallCommit second) {
+    return first.definition().getSchemaSnapshotId() == second.definition().getSchemaSnapshotId()
+        && first.definition().bucketCount() == second.definition().bucketCount();
   }
 
   private void addEntry(List<SmallCommit> commits) {

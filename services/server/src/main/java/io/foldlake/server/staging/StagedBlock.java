@@ -12,12 +12,16 @@ import io.foldlake.table.metadata.TableDefinition;
 /** Consecutive rows of one commit, with the bucket of each. */
 record StagedBlock(TableSchema schema, ChangeBatch changes, int[] buckets) {
   static StagedBlock createBlock(TableDefinition definition, ChangeBatch changes) {
-    long[] hashes = encodeKeys(definition.schema(), changes).computeHashes();
+    return createBlock(definition.schema(), definition.bucketCount(), changes);
+  }
+
+  static StagedBlock createBlock(TableSchema schema, int bucketCount, ChangeBatch changes) {
+    long[] hashes = encodeKeys(schema, changes).computeHashes();
     int[] buckets = new int[changes.rows().rowCount()];
     for (int row = 0; row < buckets.length; row++) {
-      buckets[row] = KeyHash.getBucket(hashes[row], definition.bucketCount());
+      buckets[row] = KeyHash.getBucket(hashes[row], bucketCount);
     }
-    return new StagedBlock(definition.schema(), changes, buckets);
+    return new StagedBlock(schema, changes, buckets);
   }
 
   KeyPosition getPosition(int row) {

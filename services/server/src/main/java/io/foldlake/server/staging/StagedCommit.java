@@ -288,6 +288,7 @@ public final class StagedCommit {
         sourcePosition,
         sizeBytes,
         bucketBits,
+        definition.bucketCount(),
         mergeSamples(),
         sampleKeys(),
         definition.getSchemaSnapshotId(),
@@ -361,6 +362,21 @@ public final class StagedCommit {
 
   List<SpillFile> getSpillFiles() {
     return spillFiles;
+  }
+
+  int getBucketCount() {
+    return definition.bucketCount();
+  }
+
+  /** Selects by the buckets of a later split, from a commit without spill files. */
+  void selectSplitRows(RowSelection selection, int bucketCount) {
+    if (!spillFiles.isEmpty()) {
+      throw new IllegalStateException(
+          "stageId=%d has spill files in the order of bucketCount=%d"
+              .formatted(stageId, getBucketCount()));
+    }
+    blocks.forEach(block ->
+        selection.addBlock(StagedBlock.createBlock(block.schema(), bucketCount, block.changes())));
   }
 
   /** Throws UncheckedIOException. */

@@ -129,7 +129,8 @@ public final class StagingArea {
       long stageId = request.stageIds()[index];
       int previousRowCount = selection.getRowCount();
       StagedCommit commit = commits.get(stageId);
-      if (commit == null || !selectCommitRows(stageId, commit, ranges[index], selection)) {
+      if (commit == null
+          || !selectCommitRows(stageId, commit, ranges[index], selection, request.bucketCount())) {
         lostStageIds.add(stageId);
       } else if (!commit.getWriteMode().equals(WriteMode.DEFAULT)) {
         writeModes.put(index, commit.getWriteMode());
@@ -149,7 +150,12 @@ public final class StagingArea {
       long stageId,
       StagedCommit commit,
       PartitionedRows.@Nullable Range range,
-      RowSelection selection) {
+      RowSelection selection,
+      int bucketCount) {
+    if (commit.getBucketCount() != bucketCount) {
+      commit.selectSplitRows(selection, bucketCount);
+      return true;
+    }
     if (range != null) {
       selection.addRange(range);
       return true;

@@ -90,6 +90,7 @@ final class CommitterFixture {
         null,
         100,
         new long[] {1},
+        1,
         List.of(),
         List.of(),
         0,

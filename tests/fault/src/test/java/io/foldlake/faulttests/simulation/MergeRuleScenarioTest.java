@@ -9,6 +9,7 @@ import io.foldlake.faulttests.simulation.History.Operation;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableRescale;
 import io.foldlake.server.api.TableRestore;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.util.ArrayList;
@@ -39,6 +40,34 @@ class MergeRuleScenarioTest {
 
   private static void restoreTable(Scenario scenario, long snapshotId) {
     scenario.runTableTask(table -> TableRestore.restoreTable(table, snapshotId, null, null));
+  }
+
+  @Test
+  void restoresDeleteVersionsFromBeforeARescale() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          long targetId =
+              scenario.commitRows(
+                  LongStream.range(0, 20)
+                      .mapToObj(key -> delete(key, 3))
+                      .toArray(Operation[]::new));
+          scenario.runTableTask(table -> TableRescale.rescaleTable(table, 8, null));
+          scenario.commitRows(
+              LongStream.range(0, 40).mapToObj(key -> delete(key, 8)).toArray(Operation[]::new));
+          restoreTable(scenario, targetId);
+
+          scenario.commitRows(
+              LongStream.range(0, 40)
+                  .mapToObj(key -> put(key, "a", key % 2 == 0 ? 2 : 4))
+                  .toArray(Operation[]::new));
+          assertThat(scenario.scanRows(null).keySet())
+              .containsExactlyElementsOf(
+                  LongStream.range(0, 40)
+                      .filter(key -> key >= 20 || key % 2 == 1)
+                      .boxed()
+                      .toList());
+        });
   }
 
   @Test

@@ -482,8 +482,15 @@ class RecoverySequenceScenarioTest {
     scenario.cluster.revertCoordinators(oldState);
     emptyDisks(scenario, 2);
     scenario.sleepSeconds(70);
-    assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+    assertThat(readCatalogProblemOnFirstNode(scenario))
         .contains("[n0, n1, n2]", "--allow-missing-nodes");
+  }
+
+  /** A random node can be the stopped one. */
+  private static String readCatalogProblemOnFirstNode(Scenario scenario) {
+    return scenario.cluster.callGateway(
+        scenario.cluster.getNodes().getFirst(),
+        service -> service.getCoordinator().getClusterStatus().catalogProblem());
   }
 
   @Test
@@ -508,8 +515,7 @@ class RecoverySequenceScenarioTest {
               scenario.cluster.getNodes().getFirst(),
               service -> service.recoverTables(false, true));
 
-          assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
-              .isNull();
+          assertThat(readCatalogProblemOnFirstNode(scenario)).isNull();
           scenario.sleepSeconds(90);
         });
   }

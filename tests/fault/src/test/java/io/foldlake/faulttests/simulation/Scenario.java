@@ -373,7 +373,7 @@ final class Scenario {
     SnapshotLog log =
         new SnapshotLog(
             state.tableId(),
-            table.getDefinition(),
+            TableDefinition.decodeDefinition(state.definition()),
             state.createdAtMillis(),
             node.getStore(),
             node.getProcess());
@@ -382,8 +382,9 @@ final class Scenario {
             state.tableId(), node.getStore(), new TableMemory(MEMORY_BYTES), node.getProcess());
     Snapshot head = log.loadSnapshot(state.headManifest());
     for (long snapshotId : listRetainedIds(state)) {
-      for (BucketState bucket : log.loadEarlierSnapshot(head, snapshotId).getBuckets()) {
-        assertThat(engine.verifyBucket(table.getDefinition(), bucket)).isEmpty();
+      Snapshot snapshot = log.loadEarlierSnapshot(head, snapshotId);
+      for (BucketState bucket : snapshot.getBuckets()) {
+        assertThat(engine.verifyBucket(snapshot.getDefinition(), bucket)).isEmpty();
       }
     }
     for (long snapshotId = state.changelogFloor() + 1;

@@ -54,6 +54,7 @@ class SequenceScenarioTest {
                   null,
                   0,
                   new long[0],
+                  1,
                   List.of(),
                   List.of(),
                   0,

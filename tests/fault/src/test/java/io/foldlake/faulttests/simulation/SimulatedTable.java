@@ -253,6 +253,7 @@ final class SimulatedTable {
               List.of())
           .forEachRemaining(batch -> addRows(rows, schema, batch));
     }
+    assertThat(reader.getSnapshot().countLiveRows()).as("the row count").isEqualTo(rows.size());
     return rows;
   }
 

@@ -47,6 +47,8 @@ final class Simulation {
   private final SimulatedTable simulatedTable;
   private final History history = new History();
   private boolean isStopping;
+  private boolean hasRescaling;
+  private TableRescaler rescaler;
 
   /**
    * With chunks of about one row and a compaction before each group, random commits exceed the
@@ -83,6 +85,12 @@ final class Simulation {
     simulatedTable =
         new SimulatedTable(
             chooseValue(SimulatedTable.KeyShape.values()), MergeModel.chooseRule(seed));
+  }
+
+  /** Adds a client that raises the bucket count during the faults. */
+  Simulation enableRescaling() {
+    hasRescaling = true;
+    return this;
   }
 
   private ServerSettings generateSettings() {
@@ -151,6 +159,9 @@ final class Simulation {
             ? 0L
             : history.latestDefinition.history().revisions().size());
     counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
+    if (hasRescaling) {
+      counts.put("bucket_splits", (long) rescaler.getSplitCount());
+    }
     if (hasConditionalCommits) {
       counts.put(
           "conflicts",
@@ -188,6 +199,9 @@ final class Simulation {
           startRepeating(
               new TableAlterer(cluster, simulatedTable, history)::alterTable,
               chooseValue(300, 1500)));
+    }
+    if (hasRescaling) {
+      tasks.add(startRepeating(rescaler::rescaleTable, 1500));
     }
     if (loop.drawChance(0.15)) {
       tasks.add(startRepeating(recreator::recreateTable, 1500));
@@ -280,6 +294,7 @@ final class Simulation {
                 chooseValue("1s", "3s", "1h"),
                 "max_sorted_runs",
                 chooseValue("4", "8", "32")));
+    rescaler = new TableRescaler(cluster, definition.bucketCount());
     hasMinimumCapacity =
         cluster.getSettings().maxChunkBytes() == 64 && definition.options().maxSortedRuns() == 4;
     if (seed % 3 == 0) {

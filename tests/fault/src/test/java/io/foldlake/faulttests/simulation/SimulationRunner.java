@@ -35,8 +35,10 @@ public final class SimulationRunner {
     Map<String, Long> pathCounts = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       try {
+        var simulation = new Simulation(seed, Boolean.getBoolean("conditional"));
         Simulation.Summary summary =
-            new Simulation(seed, Boolean.getBoolean("conditional")).runSimulation();
+            (Boolean.getBoolean("rescale") ? simulation.enableRescaling() : simulation)
+                .runSimulation();
         snapshotCount += summary.snapshotCount();
         faultCount += summary.faultCount();
         seedCountsByRecoverySeconds.merge(summary.recoveryTime().toSeconds(), 1L, Long::sum);

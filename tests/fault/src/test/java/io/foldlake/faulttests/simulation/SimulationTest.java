@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 60;
+  private static final int RESCALE_SEED_COUNT = 30;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -28,6 +29,17 @@ class SimulationTest {
           .as("the count of path=%s", path)
           .isPositive();
     }
+  }
+
+  @Test
+  void keepsEveryPromiseWhileBucketsAreSplit() {
+    long splitCount =
+        LongStream.rangeClosed(1, RESCALE_SEED_COUNT)
+            .mapToObj(seed -> new Simulation(seed, seed % 2 == 0).enableRescaling().runSimulation())
+            .mapToLong(summary -> summary.pathCounts().get("bucket_splits"))
+            .sum();
+
+    assertThat(splitCount).isGreaterThan(RESCALE_SEED_COUNT);
   }
 
   @Test

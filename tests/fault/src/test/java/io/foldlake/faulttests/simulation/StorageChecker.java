@@ -3,6 +3,7 @@ package io.foldlake.faulttests.simulation;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.retention.GarbageCollector;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,7 +121,7 @@ final class StorageChecker {
           SnapshotLog log =
               new SnapshotLog(
                   state.tableId(),
-                  table.getDefinition(),
+                  TableDefinition.decodeDefinition(state.definition()),
                   state.createdAtMillis(),
                   node.getStore(),
                   cluster.getClient());
