@@ -10,7 +10,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
@@ -36,15 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchDecoder implements AutoCloseable {
   private static final long UNCOMPRESSED_MARKER = -1;
 
-  /**
-   * More decoding threads than cores gain nothing. In a new process they starve the JIT compiler,
-   * and so stay in profiled code that is many times slower. See journal/parallel-readers.md.
-   */
-  private static final Semaphore DECODING_PERMITS =
-      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
-
   private final BufferAllocator allocator;
-  private final BufferUnpacker unpacker = new BufferUnpacker();
   private @Nullable ZstdDecompressCtx zstdContext;
 
   private enum Encoding {
@@ -111,15 +102,6 @@ final class BatchDecoder implements AutoCloseable {
 
   /** Decodes a message that has rows. */
   DecodedBatch decodeBatch(FlightMessage message, Schema schema) {
-    DECODING_PERMITS.acquireUninterruptibly();
-    try {
-      return decodeBuffers(message, schema);
-    } finally {
-      DECODING_PERMITS.release();
-    }
-  }
-
-  private DecodedBatch decodeBuffers(FlightMessage message, Schema schema) {
     RecordBatch batch = requireNonNull(message.getRecordBatch());
     BodyCompression compression = batch.compression();
     boolean isLz4 = compression != null && compression.codec() != CompressionType.ZSTD;
@@ -152,6 +134,7 @@ final class BatchDecoder implements AutoCloseable {
       }
     }
     ArrowBuf memory = allocator.buffer(totalBytes);
+    BufferUnpacker unpacker = null;
     try {
       ByteBuffer view = memory.nioBuffer(0, totalBytes);
       for (int index = 0; index < sources.length; index++) {
@@ -164,6 +147,7 @@ final class BatchDecoder implements AutoCloseable {
           // The data of packed strings has no content of its own, and is filled with the offsets.
           int dataIndex = index + 1;
           if (source.length() > 0) {
+            unpacker = unpacker == null ? UnpackerPool.acquireUnpacker() : unpacker;
             unpacker.unpackBuffer(
                 message.bytes(),
                 source.offset(),
@@ -186,6 +170,10 @@ final class BatchDecoder implements AutoCloseable {
     } catch (RuntimeException e) {
       memory.close();
       throw e;
+    } finally {
+      if (unpacker != null) {
+        UnpackerPool.releaseUnpacker(unpacker);
+      }
     }
   }
 
