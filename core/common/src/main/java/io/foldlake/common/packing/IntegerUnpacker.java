@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** Reads what {@link IntegerPacker} writes. Not thread-safe. */
 final class IntegerUnpacker {
+  /** The bits that a load has after the shift to a value's first bit. */
+  private static final int MAX_WORD_BITS = Long.SIZE - 7;
+
   private final long[][] scratch = new long[PackedFormat.MAX_SPLIT_DEPTH][0];
   private byte[] input = new byte[0];
   private int position;
@@ -57,7 +60,9 @@ final class IntegerUnpacker {
     long mask = -1L >>> -width;
     if (width == 0) {
       Arrays.fill(values, 0, count, base);
-    } else if (width <= Long.SIZE - 7) {
+    } else if (width <= MAX_WORD_BITS / 4) {
+      readNarrowBits(values, count, base, width);
+    } else if (width <= MAX_WORD_BITS) {
       for (int index = 0, bit = 0; index < count; index++, bit += width) {
         values[index] = base + ((getWord(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
       }
@@ -71,14 +76,36 @@ final class IntegerUnpacker {
     position += (count * width + 7) / Byte.SIZE;
   }
 
+  /** One load has four values. */
+  private void readNarrowBits(long[] values, int count, long base, int width) {
+    byte[] bytes = input;
+    long mask = -1L >>> -width;
+    int index = 0;
+    int bit = 0;
+    for (; index < count - 3; index += 4, bit += 4 * width) {
+      long word = getWord(bytes, position + (bit >>> 3)) >>> (bit & 7);
+      values[index] = base + (word & mask);
+      values[index + 1] = base + ((word >>> width) & mask);
+      values[index + 2] = base + ((word >>> (2 * width)) & mask);
+      values[index + 3] = base + ((word >>> (3 * width)) & mask);
+    }
+    long word = getWord(bytes, position + (bit >>> 3)) >>> (bit & 7);
+    for (; index < count; index++, word >>>= width) {
+      values[index] = base + (word & mask);
+    }
+  }
+
   private void readRepeats(long[] values, int count, int depth) {
     int bitmapOffset = position;
-    int keptCount = skipBitmap(count);
-    readSequence(values, keptCount, depth);
-    byte[] bytes = input;
-    for (int index = count - 1; index >= 0; index--) {
-      values[index] = values[keptCount - 1];
-      keptCount -= getBit(bytes, bitmapOffset, index);
+    int keptIndex = skipBitmap(count) - 1;
+    readSequence(values, keptIndex + 1, depth);
+    for (int end = count, start; end > 0; end = start) {
+      start = (end - 1) & -Long.SIZE;
+      long bits = getWord(input, bitmapOffset + start / Byte.SIZE) << -end;
+      for (int index = end - 1; index >= start; index--, bits <<= 1) {
+        values[index] = values[keptIndex];
+        keptIndex += (int) (bits >> 63);
+      }
     }
   }
 
@@ -94,16 +121,23 @@ final class IntegerUnpacker {
   private void readSplit(long[] values, int count, int depth) {
     int bitmapOffset = position;
     int highCount = skipBitmap(count);
-    scratch[depth] = PackedFormat.reserveLongs(scratch[depth], count + 1);
-    long[] highValues = scratch[depth];
-    readSequence(values, count - highCount, depth + 1);
-    readSequence(highValues, highCount, depth + 1);
-    byte[] bytes = input;
-    for (int index = count - 1; index >= 0; index--) {
-      int isHigh = getBit(bytes, bitmapOffset, index);
-      highCount -= isHigh;
-      long lowValue = values[index - highCount];
-      values[index] = lowValue ^ ((lowValue ^ highValues[highCount]) & -isHigh);
+    scratch[depth] = PackedFormat.reserveLongs(scratch[depth], count);
+    long[] parts = scratch[depth];
+    readSequence(parts, count - highCount, depth + 1);
+    readSequence(values, highCount, depth + 1);
+    System.arraycopy(values, 0, parts, count - highCount, highCount);
+    // Copies the values of each part to the set bits of its bitmap, a word at a time.
+    int lowIndex = 0;
+    int highIndex = count - highCount;
+    for (int start = 0; start < count; start += Long.SIZE) {
+      long valid = -1L >>> Math.max(0, start + Long.SIZE - count);
+      long highBits = getWord(input, bitmapOffset + start / Byte.SIZE);
+      for (long bits = ~highBits & valid; bits != 0; bits &= bits - 1) {
+        values[start + Long.numberOfTrailingZeros(bits)] = parts[lowIndex++];
+      }
+      for (long bits = highBits & valid; bits != 0; bits &= bits - 1) {
+        values[start + Long.numberOfTrailingZeros(bits)] = parts[highIndex++];
+      }
     }
   }
 
@@ -124,9 +158,5 @@ final class IntegerUnpacker {
     }
     position += (bitCount + 7) / Byte.SIZE;
     return setCount;
-  }
-
-  private static int getBit(byte[] bytes, int bitmapOffset, int index) {
-    return (bytes[bitmapOffset + (index >>> 3)] >> (index & 7)) & 1;
   }
 }
