@@ -29,4 +29,4 @@ differences count. Medians of five runs: node CPU and bytes for each change of t
 - **Compression** takes that gain back at 50%. It stays, because without it the filter sent 1.8 times the bytes of no filter
   at all. A stock client on a fast link can send `"uncompressed": true`.
 
-**Not done.** Readers with equal filters could share the encoded output, and page statistics could skip batches.
+**Not done.** Page statistics could skip batches. Readers with equal filters [now share](parallel-readers.md#equal-filters) the encoded output.

@@ -2,10 +2,12 @@ package io.foldlake.integration;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.Filter;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
@@ -219,14 +221,38 @@ class PackedDeliveryTest {
             "masked",
             List.of(
                 all.withBuckets(List.of(0, 2, 3)),
-                all.withColumns(List.of("id", "stops")).withBuckets(List.of(2))));
+                all.withColumns(List.of("id", "tiny")).withBuckets(List.of(2))));
 
     assertThat(masked.counters()).containsEntry(CONVERTED_BYTES, 0L);
     assertThat(masked.rowsByReader())
         .noneMatch(List::isEmpty)
         .containsExactly(
             readWithStockClient("masked", "'buckets':[0,2,3]"),
-            readWithStockClient("masked", "'columns':['id','stops'],'buckets':[2]"));
+            readWithStockClient("masked", "'columns':['id','tiny'],'buckets':[2]"));
+  }
+
+  @Test
+  void encodesEachFilterOnceForAllItsReaders() throws Exception {
+    ChangelogRequest all = ChangelogRequest.startAfter(0).withCommitTime(true);
+    List<ChangelogRequest> requests =
+        List.of(
+            all.withFilters(List.of(new Filter("small", ">", 500))),
+            all.withFilters(List.of(new Filter("small", ">", 900))),
+            all.withFilters(List.of(new Filter("small", ">", 1000))),
+            all.withFilters(List.of(new Filter("id", ">", -1))));
+    Delivery alone = deliverChanges("alone", requests);
+    Delivery pairs =
+        deliverChanges(
+            "pairs", Collections.nCopies(2, requests).stream().flatMap(List::stream).toList());
+    Delivery many =
+        deliverChanges(
+            "fives", Collections.nCopies(5, requests).stream().flatMap(List::stream).toList());
+
+    assertThat(many.rowsByReader().subList(16, 20)).isEqualTo(alone.rowsByReader());
+    assertThat(alone.rowsByReader()).doesNotHaveDuplicates();
+    assertThat(many.counters().get(CONVERTED_BYTES))
+        .isGreaterThan(alone.counters().get(CONVERTED_BYTES))
+        .isCloseTo(pairs.counters().get(CONVERTED_BYTES), withinPercentage(1));
   }
 
   /** Returns all changes of a table. {@code fields} are added to the ticket, in single quotes. */

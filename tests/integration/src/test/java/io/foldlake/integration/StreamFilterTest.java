@@ -180,6 +180,20 @@ class StreamFilterTest {
     }
   }
 
+  /** There are more streams than gateways, so some share their results. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void foldsWhileStreamsShareFilter(int seed) {
+    ChangelogRequest request = generateRequest(seed).withEndSnapshotId(null);
+    List<ChangelogReader> readers =
+        Stream.generate(() -> table.openChangelogReader(request)).limit(4).toList();
+    try {
+      checkFolds(request, readers.getLast());
+    } finally {
+      readers.forEach(ChangelogReader::close);
+    }
+  }
+
   private ChangelogRequest generateRequest(int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     return ChangelogRequest.startAfter(random.nextInt(3))

@@ -1,6 +1,7 @@
 package io.foldlake.gateway.changes;
 
 import io.foldlake.changelog.ChangeColumns;
+import io.foldlake.changelog.ChangeFilter;
 import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.arrow.BatchCompressor;
 import io.foldlake.changelog.arrow.BufferEncoding;
@@ -9,11 +10,13 @@ import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
 import io.foldlake.gateway.memory.DirectMemory;
 import io.foldlake.runtime.HeapGuard;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a stored batch for the streams that cannot send it as it is. Equal instances have equal
- * results, so an instance is also the result's key in {@link ChangelogCache}. See
+ * results without a filter, so an instance is also the result's key in {@link ChangelogCache}. See
  * journal/packed-changelog.md.
  *
  * @param batch has all of {@code columns}, and is compared by identity
@@ -42,7 +45,11 @@ record BatchConverter(
    *
    * @param rowMask the rows that are changes, or null if all are
    */
-  record SendableBatch(EncodedBatch batch, ByteBuf memory, @Nullable BitSet rowMask) {}
+  record SendableBatch(EncodedBatch batch, ByteBuf memory, @Nullable BitSet rowMask) {
+    int countChanges() {
+      return rowMask == null ? batch.rowCount() : rowMask.cardinality();
+    }
+  }
 
   static long estimatePeakBytes(ChangelogBatch batch, List<ColumnDefinition> columns) {
     return COPY_COUNT * columns.stream().distinct().mapToLong(batch::estimateDecodedBytes).sum();
@@ -56,18 +63,49 @@ record BatchConverter(
         / batch.getRowCount();
   }
 
-  /** Blocks. {@code commitMillis} is used only with {@link #appendsCommitTime}. */
+  /** Returns the changes in {@link #buckets} that pass {@code filter}. Blocks. */
+  ChangeFilter.Selection selectChanges(ChangeFilter filter, DecodedColumnCache decodedColumns) {
+    List<ColumnDefinition> examinedColumns =
+        filter.skipsUnchangedUpdates()
+            ? filter.listUsedColumns()
+            : filter.filters().stream().map(ColumnFilter::column).toList();
+    return HeapGuard.callWithMemory(
+        estimatePeakBytes(batch, examinedColumns),
+        () ->
+            filter.selectChanges(
+                batch,
+                column -> decodedColumns.decodeColumn(batch, column),
+                batch.selectChanges(buckets)));
+  }
+
+  /**
+   * Blocks. {@code commitMillis} is used only with {@link #appendsCommitTime}.
+   *
+   * @param selection a result of {@link #selectChanges}, or null for all changes in the buckets
+   */
   SendableBatch convertBatch(
-      DecodedColumnCache decodedColumns, long commitMillis, DirectMemory pool) {
+      ChangeFilter.@Nullable Selection selection,
+      DecodedColumnCache decodedColumns,
+      long commitMillis,
+      DirectMemory pool) {
+    int changeCount = selection == null ? batch.countChanges(buckets) : selection.getRowCount();
+    if (changeCount == 0) {
+      return new SendableBatch(new EncodedBatch(0, List.of(), false), Unpooled.EMPTY_BUFFER, null);
+    }
     return HeapGuard.callWithMemory(
         estimatePeakBytes(batch, columns),
         () -> {
           boolean keepsRows =
-              encoding != BufferEncoding.PLAIN
-                  && batch.countChanges(buckets) == batch.countChanges();
+              encoding != BufferEncoding.PLAIN && changeCount == batch.countChanges();
           EncodedBatch stored = keepsRows ? batch.selectStoredColumns(columns) : null;
           EncodedBatch result =
-              stored == null ? encodeRows(columns, selectRows(decodedColumns)) : stored;
+              stored == null
+                  ? encodeRows(
+                      columns,
+                      selection == null
+                          ? selectRows(decodedColumns)
+                          : selection.decodeNextRows(columns))
+                  : stored;
           if (!result.isReadableAs(encoding)) {
             result = BatchCompressor.replacePackedBuffers(result);
           }

@@ -6,7 +6,6 @@ import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.arrow.BufferEncoding;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.gateway.arrow.BatchSender;
 import io.foldlake.gateway.call.FlightCall;
@@ -33,19 +32,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the batches of one {@code changes} stream: as they are stored, or else converted once for
- * all streams with the same selection. Only a stream that filters rows, or that has a column which
- * a batch lacks, encodes rows by itself. Not thread-safe.
+ * all streams with the same selection. Only a stream with a filter that no other has, or with a
+ * column that a batch lacks, encodes rows by itself. Not thread-safe.
  */
 final class ChangeSender {
   private static final int MAX_CONVERSION_COUNT = 4;
 
-  /** Sending and unpacking this many unneeded bytes costs about as much as a message. */
-  private static final int MAX_MASKED_BYTES = 16 << 10;
+  /**
+   * Each stream sends and unpacks its masked rows, whereas streams share a conversion. For a few
+   * streams, they cost the same at this size, or at half of the selected rows.
+   */
+  private static final int MAX_MASKED_BYTES = 4 << 10;
 
   /** What a stream selects, and the form in which it receives that. */
   record Options(
       FileSelection files,
       ChangeFilter filter,
+      FilterRegistry.Key filterKey,
       BufferEncoding encoding,
       boolean appendsCommitTime) {}
 
@@ -99,6 +102,7 @@ final class ChangeSender {
             options.appendsCommitTime() ? ChangeColumns.appendCommitTime(columns) : columns,
             schemaMetadata);
     sender.setEncoding(options.encoding());
+    cache.getFilters().addStreams(options.filterKey(), 1);
   }
 
   void sendMetadata(byte[] metadata) {
@@ -127,7 +131,7 @@ final class ChangeSender {
       skipBatch(stored);
       return null;
     }
-    if (!options.filter().isEmpty() || !hasAllColumns(batch)) {
+    if (!sharesConversion(batch)) {
       NonBlocking.checkBlockingAllowed();
       sendFilteredChanges(stored);
       return unsentChanges == null ? null : MessageSource.READY;
@@ -168,10 +172,18 @@ final class ChangeSender {
   }
 
   void releaseEntries() {
+    cache.getFilters().addStreams(options.filterKey(), -1);
     if (isDecoding) {
       cache.getDecodedColumns().addReaders(-1);
     }
     conversions.values().forEach(Entry::releaseEntry);
+  }
+
+  private boolean sharesConversion(ChangelogBatch batch) {
+    return hasAllColumns(batch)
+        && (options.filter().isEmpty()
+            || conversions.containsKey(batch)
+            || cache.getFilters().isShared(options.filterKey()));
   }
 
   private boolean hasAllColumns(ChangelogBatch batch) {
@@ -189,7 +201,7 @@ final class ChangeSender {
    */
   private @Nullable SendableBatch findSendableBatch(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    if (options.appendsCommitTime()) {
+    if (options.appendsCommitTime() || !options.filter().isEmpty()) {
       return null;
     }
     EncodedBatch selected = batch.selectStoredColumns(columns);
@@ -199,7 +211,7 @@ final class ChangeSender {
     int changeCount = batch.countChanges(stored.buckets());
     long otherCount = (long) batch.countChanges() - changeCount;
     boolean isWasteful =
-        otherCount > changeCount
+        2 * otherCount > changeCount
             && otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES;
     return isWasteful || (otherCount > 0 && !options.files().acceptsMasks())
         ? null
@@ -223,7 +235,7 @@ final class ChangeSender {
           startDecoding();
           BatchConverter converter = createConverter(stored);
           return cache.acquireEntry(
-              converter,
+              options.filter().isEmpty() ? converter : List.of(converter, options.filterKey()),
               stored.isLive(),
               new Loader<>(
                   converter::estimateResultBytes,
@@ -238,15 +250,26 @@ final class ChangeSender {
     // The stream can close and release its segment during the task.
     ByteBuf memory = stored.memory().retain();
     return cache
-        .submitConversion(stored.isLive(), () -> convertBatch(converter, stored))
+        .submitConversion(stored.isLive(), () -> convertShared(converter, stored))
         .whenComplete((_, _) -> memory.release());
   }
 
   /** Blocks. Thread-safe. */
-  private SendableBatch convertBatch(BatchConverter converter, StoredBatch stored) {
+  private SendableBatch convertShared(BatchConverter converter, StoredBatch stored) {
+    return convertBatch(
+        converter,
+        options.filter().isEmpty()
+            ? null
+            : converter.selectChanges(options.filter(), cache.getDecodedColumns()),
+        stored);
+  }
+
+  /** Blocks. Thread-safe. */
+  private SendableBatch convertBatch(
+      BatchConverter converter, ChangeFilter.@Nullable Selection selection, StoredBatch stored) {
     SendableBatch converted =
         converter.convertBatch(
-            cache.getDecodedColumns(), readCommitMillis(stored), context.memory());
+            selection, cache.getDecodedColumns(), readCommitMillis(stored), context.memory());
     context.counters().convertedChangelogBytes.add(converted.memory().capacity());
     return converted;
   }
@@ -259,9 +282,13 @@ final class ChangeSender {
   }
 
   private void sendBatch(StoredBatch stored, SendableBatch sendable) {
+    if (sendable.countChanges() == 0) {
+      skipBatch(stored);
+      return;
+    }
     sender.sendBatch(
         sendable.batch(), sendable.memory(), encodeMetadata(stored, sendable.rowMask()));
-    context.counters().sentChanges.add(stored.batch().countChanges(stored.buckets()));
+    context.counters().sentChanges.add(sendable.countChanges());
   }
 
   private void skipBatch(StoredBatch stored) {
@@ -277,7 +304,7 @@ final class ChangeSender {
     if (selection.getRowCount() == 0) {
       skipBatch(stored);
     } else if (selection.getRowCount() == batch.countChanges() && hasAllColumns(batch)) {
-      SendableBatch converted = convertBatch(createConverter(stored), stored);
+      SendableBatch converted = convertBatch(createConverter(stored), null, stored);
       try {
         sendBatch(stored, converted);
       } finally {
@@ -326,19 +353,7 @@ final class ChangeSender {
   }
 
   private ChangeFilter.Selection selectChanges(StoredBatch stored) {
-    ChangelogBatch batch = stored.batch();
     startDecoding();
-    ChangeFilter filter = options.filter();
-    List<ColumnDefinition> examinedColumns =
-        filter.skipsUnchangedUpdates()
-            ? filter.listUsedColumns()
-            : filter.filters().stream().map(ColumnFilter::column).toList();
-    return HeapGuard.callWithMemory(
-        BatchConverter.estimatePeakBytes(batch, examinedColumns),
-        () ->
-            filter.selectChanges(
-                batch,
-                column -> cache.getDecodedColumns().decodeColumn(batch, column),
-                batch.selectChanges(stored.buckets())));
+    return createConverter(stored).selectChanges(options.filter(), cache.getDecodedColumns());
   }
 }

@@ -136,7 +136,11 @@ public final class ChangeSource implements MessageSource {
             call,
             table,
             new ChangeSender.Options(
-                files, filter, parseEncoding(request), request.getFlag("commit_time")),
+                files,
+                filter,
+                new FilterRegistry.Key(binding.formatFilters(), filter, files),
+                parseEncoding(request),
+                request.getFlag("commit_time")),
             Map.of(
                 "table_id",
                 table.getTableId(),

@@ -59,6 +59,7 @@ public final class ChangelogCache {
   private final Region laggingRegion = new Region();
   private final long maxRegionBytes;
   private final DecodedColumnCache decodedColumns;
+  private final FilterRegistry filters = new FilterRegistry();
   private final Executor liveEncodingExecutor;
   private final Executor laggingEncodingExecutor;
 
@@ -134,6 +135,10 @@ public final class ChangelogCache {
 
   static WorkClass getWorkClass(boolean isLive) {
     return isLive ? WorkClass.INTERACTIVE : WorkClass.BULK;
+  }
+
+  FilterRegistry getFilters() {
+    return filters;
   }
 
   DecodedColumnCache getDecodedColumns() {

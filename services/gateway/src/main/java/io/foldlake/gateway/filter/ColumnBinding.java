@@ -76,6 +76,11 @@ public final class ColumnBinding {
     return FilterParser.parseFilters(name -> getColumn(name, schema), conjuncts);
   }
 
+  /** Returns the request's conjuncts as JSON. */
+  public String formatFilters() {
+    return conjuncts.toString();
+  }
+
   /** Returns what the column that the request calls {@code name} is in {@code schema}. */
   public ColumnDefinition getColumn(String name, TableSchema schema) {
     return schema
