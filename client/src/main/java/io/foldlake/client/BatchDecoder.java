@@ -147,7 +147,8 @@ final class BatchDecoder implements AutoCloseable {
           // The data of packed strings has no content of its own, and is filled with the offsets.
           int dataIndex = index + 1;
           if (source.length() > 0) {
-            unpacker = unpacker == null ? UnpackerPool.acquireUnpacker() : unpacker;
+            unpacker =
+                unpacker == null ? UnpackerPool.acquireUnpacker(message.bytes().length) : unpacker;
             unpacker.unpackBuffer(
                 message.bytes(),
                 source.offset(),
@@ -172,7 +173,7 @@ final class BatchDecoder implements AutoCloseable {
       throw e;
     } finally {
       if (unpacker != null) {
-        UnpackerPool.releaseUnpacker(unpacker);
+        UnpackerPool.releaseUnpacker(unpacker, message.bytes().length);
       }
     }
   }

@@ -7,12 +7,16 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 
 /**
- * The unpackers of a process, one for each core. More unpacking threads gain nothing, and in a new
- * process they starve the JIT compiler, and so stay in profiled code that is many times slower. See
- * journal/parallel-readers.md. Thread-safe.
+ * The unpackers of a process. Only one large message for each core is unpacked at a time: more
+ * threads gain nothing, and in a new process they starve the JIT compiler, and so stay in profiled
+ * code that is many times slower. Only changelog readers receive packed messages, and never on a
+ * gRPC thread. See journal/parallel-readers.md. Thread-safe.
  */
 final class UnpackerPool {
-  /** Not fair, which would force a thread switch for each batch. */
+  /** A smaller message is unpacked faster than a waiting thread wakes. */
+  static final int MIN_LIMITED_BYTES = 64 << 10;
+
+  /** Not fair, since a thread switch for each message would bound the process's message rate. */
   private static final Semaphore PERMITS =
       new Semaphore(Runtime.getRuntime().availableProcessors());
 
@@ -21,21 +25,26 @@ final class UnpackerPool {
 
   private UnpackerPool() {}
 
-  /** Blocks until one is idle. The caller must release it, and must not block before that. */
-  static BufferUnpacker acquireUnpacker() {
-    PERMITS.acquireUninterruptibly();
+  /** Can block for a large message. The caller must not block before it releases the result. */
+  static BufferUnpacker acquireUnpacker(int messageBytes) {
+    if (messageBytes >= MIN_LIMITED_BYTES) {
+      PERMITS.acquireUninterruptibly();
+    }
     try {
       return Objects.requireNonNullElseGet(IDLE_UNPACKERS.pollFirst(), BufferUnpacker::new);
     } catch (OutOfMemoryError e) {
-      PERMITS.release();
+      releasePermit(messageBytes);
       throw e;
     }
   }
 
-  static void releaseUnpacker(BufferUnpacker unpacker) {
-    try {
-      IDLE_UNPACKERS.addFirst(unpacker);
-    } finally {
+  static void releaseUnpacker(BufferUnpacker unpacker, int messageBytes) {
+    releasePermit(messageBytes);
+    IDLE_UNPACKERS.addFirst(unpacker);
+  }
+
+  private static void releasePermit(int messageBytes) {
+    if (messageBytes >= MIN_LIMITED_BYTES) {
       PERMITS.release();
     }
   }
