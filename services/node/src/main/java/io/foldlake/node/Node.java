@@ -35,6 +35,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
+import io.foldlake.server.committer.OrphanCollectionClient;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.QueryDirectory;
 import io.foldlake.sql.SqlEngine;
@@ -196,7 +197,7 @@ public final class Node implements AutoCloseable {
                   startedMembership,
                   SpannedDisk.spanRoots(roots),
                   new ChangelogProjector()));
-      storageNode.start();
+      storageNode.start(new OrphanCollectionClient(transport, startedMembership)::collectOrphans);
       if (!config.getMemoryPlan().hasTableRole() && !hasRole(NodeRole.COORDINATOR)) {
         HeapTrimmer.scheduleTrimming(scheduler);
       }

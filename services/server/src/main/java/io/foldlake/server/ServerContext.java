@@ -11,6 +11,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.store.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ public record ServerContext(
   }
 
   /** A recovery then knows the floors, and the consumer positions that allowed them. */
-  public void tryCopyCatalog(String tableId) {
+  public void tryCopyCatalog(@Nullable String tableId) {
     try {
       coordinator.copyCatalog(tableId);
     } catch (FoldlakeException e) {

@@ -147,7 +147,8 @@ final class RepairLoop {
   }
 
   /** Runs until closed, calling {@code passListener} whenever the status can have changed. */
-  void runPasses(Runnable passListener) {
+  void runPasses(OrphanCollector collector, Runnable passListener) {
+    var collections = new OrphanCollections(scheduler, collector, this::wakeTask);
     while (!isClosed && !cluster.refreshView()) {
       scheduler.sleep(Duration.ofNanos(MIN_PAUSE_NANOS));
     }
@@ -165,7 +166,7 @@ final class RepairLoop {
       int previousPendingCount = pendingNames.size();
       boolean hasPendingWork = true;
       try {
-        hasPendingWork = runPass(passListener);
+        hasPendingWork = runPass(collections, passListener);
       } catch (CancellationException e) {
         return;
       } catch (IOException | RuntimeException e) {
@@ -190,7 +191,7 @@ final class RepairLoop {
   }
 
   /** Returns whether work remains. */
-  private boolean runPass(Runnable passListener) throws IOException {
+  private boolean runPass(OrphanCollections collections, Runnable passListener) throws IOException {
     offerDurationNanos = 0;
     Placement placement = cluster.getPlacement();
     long version = placement.getGenerationVersion();
@@ -223,7 +224,10 @@ final class RepairLoop {
     long requestCount = getRecountRequestCount();
     boolean hadBacklog = backlog != null;
     boolean isFullPass = collectPendingNames(version, startNanos, requestCount);
-    RepairPass pass = new RepairPass(cluster, objects, placement);
+    // The offer shows whether any replica has an intact copy.
+    objects.getDamagedNames().stream().limit(MAX_PENDING_COUNT / 2).forEach(pendingNames::add);
+    collections.beginPass();
+    RepairPass pass = new RepairPass(cluster, objects, placement, collections);
     pass.offerCopies(pendingNames);
     offerBacklog(pass, isFullPass);
     // With a backlog, any pending name can be one that was on disk at the fence.

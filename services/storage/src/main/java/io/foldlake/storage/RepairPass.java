@@ -8,6 +8,7 @@ import io.foldlake.rpc.RpcException;
 import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.StorageProtocol.FetchRequest;
 import io.foldlake.storage.StorageProtocol.OfferRequest;
+import io.foldlake.store.ObjectName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class RepairPass {
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final Placement placement;
+  private final OrphanCollections collections;
   private final Set<String> failedNodeIds = ConcurrentHashMap.newKeySet();
   private final List<String> trimmableNames = new ArrayList<>();
   private final List<String> deletedNames = new ArrayList<>();
@@ -53,7 +55,12 @@ final class RepairPass {
    */
   private record Copy(String name, List<String> replicaIds, Map<String, CopyState> states) {}
 
-  RepairPass(StorageCluster cluster, LocalObjects objects, Placement placement) {
+  RepairPass(
+      StorageCluster cluster,
+      LocalObjects objects,
+      Placement placement,
+      OrphanCollections collections) {
+    this.collections = collections;
     this.cluster = cluster;
     this.objects = objects;
     this.placement = placement;
@@ -135,7 +142,8 @@ final class RepairPass {
       int copyCount = 1 + Collections.frequency(copy.states().values(), CopyState.PRESENT);
       for (String nodeId : copy.replicaIds()) {
         if (copy.states().get(nodeId) == CopyState.MISSING
-            && !copy.states().containsValue(CopyState.DELETED)) {
+            && !copy.states().containsValue(CopyState.DELETED)
+            && !awaitsCollection(copy)) {
           fetchCount++;
           fetchesByNodeId
               .computeIfAbsent(nodeId, _ -> new ArrayList<>())
@@ -152,6 +160,11 @@ final class RepairPass {
                 StorageProtocol.FETCH,
                 new FetchRequest(nodeId, requireNonNull(fetchesByNodeId.get(nodeId))),
                 OFFER_TIMEOUT));
+  }
+
+  private boolean awaitsCollection(Copy copy) {
+    return copy.states().values().stream().allMatch(state -> state == CopyState.MISSING)
+        && collections.awaitsCollection(ObjectName.parseName(copy.name()).namespace());
   }
 
   /** Acts on the replicas' answers, and returns whether the copy needs no further work. */

@@ -2,6 +2,7 @@ package io.foldlake.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.cluster.Placement;
 import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -98,13 +99,20 @@ final class ReplicaReader {
       if (round > 0) {
         cluster.refreshView();
       }
-      PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
+      Placement placement = cluster.getPlacement();
+      PlacementGroup group = placement.getGroup(groupIndex);
       List<String> holderIds = new ArrayList<>(group.holderIds());
       // Many nodes read a new manifest or changelog file at once, so each starts at its own
       // replica. Projections of one file are spread too, since they take the holder's CPU.
       Collections.rotate(
           holderIds.subList(0, group.replicas().size()),
           cluster.getLocalNodeId().hashCode() + Arrays.hashCode(request.projection()));
+      if (round > 0) {
+        // Whatever a listing shows must be readable.
+        cluster.listUnmappedNodeIds(placement).stream()
+            .filter(cluster::isAlive)
+            .forEach(holderIds::add);
+      }
       if (extraHolderId != null && !holderIds.contains(extraHolderId)) {
         holderIds.add(extraHolderId);
       }

@@ -125,9 +125,9 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Starts repair, scrubbing and status reports. Does not block. */
-  public void start() {
+  public void start(OrphanCollector collector) {
     membership.addNodeListener(repairLoop::wakeTask);
-    startTask(WorkClass.COMMIT, () -> repairLoop.runPasses(this::reportStatus));
+    startTask(WorkClass.COMMIT, () -> repairLoop.runPasses(collector, this::reportStatus));
     startTask(WorkClass.BACKGROUND, this::scrubCopies);
     startTask(WorkClass.BACKGROUND, this::runMaintenance);
     startTask(

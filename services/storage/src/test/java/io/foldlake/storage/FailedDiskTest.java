@@ -132,7 +132,7 @@ class FailedDiskTest {
       try (var node = new TestNode(cluster, "n0", "host-n0", directory.resolve("n0"))) {
         node.disk.failsListings = true;
         int listCount = node.disk.listCount.get();
-        node.storage.start();
+        node.storage.start(OrphanCollector.NONE);
         waitUntil("several listings have failed", () -> node.disk.listCount.get() > listCount + 2);
         node.disk.failsListings = false;
         waitUntil("the file is counted", () -> node.storage.getStatus().objectCount() == 1);

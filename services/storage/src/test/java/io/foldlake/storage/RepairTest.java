@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.runtime.Futures;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -218,6 +219,25 @@ class RepairTest {
 
       assertThat(cluster.listHolders(name)).containsExactly(cluster.getNode("n1"));
       cluster.assertCopiesAreIntact(List.of(name), SIZE_BYTES);
+    }
+  }
+
+  @Test
+  void readsAListedObjectFromANodeOutsideTheMap() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      List<String> names = cluster.putObjects("n0", "expired", 20, SIZE_BYTES);
+      cluster.killNode("n3");
+      cluster.waitForMembers("n0", "n1", "n2");
+      ObjectStore store = cluster.getNode("n0").store;
+      store.delete(names);
+      // Without repair, as while the catalog check keeps the map unchanged.
+      cluster.startNode("n3", false);
+
+      assertThat(store.list("t"))
+          .isNotEmpty()
+          .allSatisfy(name ->
+              assertThat(store.readObject(name))
+                  .isEqualTo(StorageTestCluster.createContent(name, SIZE_BYTES)));
     }
   }
 }

@@ -106,12 +106,18 @@ final class StorageTestCluster implements AutoCloseable {
   }
 
   /** Starts a node, or restarts it on its directory. */
-  synchronized TestNode startNode(String nodeId) {
+  TestNode startNode(String nodeId) {
+    return startNode(nodeId, true);
+  }
+
+  synchronized TestNode startNode(String nodeId, boolean startsRepair) {
     TestNode node = new TestNode(this, nodeId, "host-" + nodeId, root.resolve(nodeId));
     nodes.put(nodeId, node);
     suspectedNodeIds.remove(nodeId);
     publishView();
-    node.storage.start();
+    if (startsRepair) {
+      node.storage.start(OrphanCollector.NONE);
+    }
     return node;
   }
 

@@ -11,6 +11,7 @@ import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.OrphanCollector;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
 import java.io.IOException;
@@ -56,7 +57,7 @@ final class StaticCluster {
       var storage =
           resources.addResource(
               new StorageNode(scheduler, member.transport, member, disk, (_, _) -> List.of()));
-      storage.start();
+      storage.start(OrphanCollector.NONE);
       stores.add(new ReplicatedObjectStore(scheduler, member.transport, member, storage));
     }
     return stores.getFirst();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The committer role of a worker: it serves the {@link CommitterProtocol} of all tables. */
 public final class CommitterService implements AutoCloseable {
@@ -64,7 +65,17 @@ public final class CommitterService implements AutoCloseable {
           }
           return CompletableFuture.completedFuture(new Empty());
         });
-    transport.register(CommitterProtocol.MAINTAIN, this::runMaintenance);
+    transport.register(
+        CommitterProtocol.MAINTAIN,
+        request ->
+            runOnCommitter(
+                request.tableId(), committer -> committer.runMaintenance(request.task())));
+    transport.register(
+        CommitterProtocol.COLLECT_ORPHANS,
+        request ->
+            runOnCommitter(
+                request.tableId(),
+                committer -> committer.getMaintenance().collectOrphansOf(request.storageNodeId())));
     transport.register(CommitterProtocol.AUDIT, this::auditTable);
     periodicTasks =
         List.of(
@@ -119,14 +130,14 @@ public final class CommitterService implements AutoCloseable {
         });
   }
 
-  private Empty runMaintenance(CommitterProtocol.MaintenanceRequest request) {
-    ActiveTable table = supervisor.acquireTable(request.tableId());
+  private Empty runOnCommitter(String tableId, Consumer<Committer> action) {
+    ActiveTable table = supervisor.acquireTable(tableId);
     try {
       Committer committer = Futures.join(table.getCommitter());
       if (committer.isStopping()) {
-        throw supervisor.createNotCommitterError(request.tableId());
+        throw supervisor.createNotCommitterError(tableId);
       }
-      committer.runMaintenance(request.task());
+      action.accept(committer);
       return new Empty();
     } finally {
       table.releaseTable();

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Backoff;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
@@ -14,10 +15,12 @@ import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.retention.GarbageCollector;
 import io.foldlake.table.retention.PublicationTimes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,6 +52,11 @@ final class TableMaintenance implements AutoCloseable {
   /** A collection visits every object, so a table with millions of them runs it less often. */
   private static final long MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT = 1_000_000;
 
+  private static final Duration MAX_PERIOD_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  /** How long a requested collection waits for the compactions of the epoch that it ends. */
+  private static final Duration RUNNING_EPOCH_TIMEOUT = Duration.ofSeconds(5);
+
   private final ServerContext context;
   private final Duration orphanInterval;
   private final LocalTable table;
@@ -67,6 +75,13 @@ final class TableMaintenance implements AutoCloseable {
 
   /** Accessed only by the periodic task. */
   private long latestCollectionNanos;
+
+  private long orphanPeriod;
+
+  /** Counts the requests of storage nodes. The latest collection covers the first ones. */
+  private final AtomicLong collectionRequestCount = new AtomicLong();
+
+  private long coveredRequestCount;
 
   /** The floors up to which expired objects were deleted. */
   private GarbageCollector.Floors previousFloors;
@@ -106,6 +121,7 @@ final class TableMaintenance implements AutoCloseable {
                     auditObjects(loadRetention(context.coordinator().getTable(table.tableId())))));
     latestCollectionNanos = context.scheduler().getNanoTime();
     orphanInterval = settings.orphanCollectionInterval();
+    orphanPeriod = computeOrphanPeriod();
     previousFloors = new GarbageCollector.Floors(state.snapshotFloor(), state.changelogFloor());
   }
 
@@ -122,6 +138,22 @@ final class TableMaintenance implements AutoCloseable {
   private boolean isOrphanCollectionDue() {
     return isOrphanCollectionDue(
         context.membership().getView().nodes().size(), context.scheduler()::generateRandomLong);
+  }
+
+  /**
+   * The periods follow the cluster time, so terms that are shorter than one collect as often as a
+   * long one. The offset separates the tables.
+   */
+  private long computeOrphanPeriod() {
+    long offsetMillis = Integer.toUnsignedLong(table.tableId().hashCode());
+    return (context.membership().getClusterTimeMillis() + offsetMillis) / orphanInterval.toMillis();
+  }
+
+  /** Returns whether a period has begun since the last call, or since the start of the term. */
+  private boolean advanceOrphanPeriod() {
+    long previousPeriod = orphanPeriod;
+    orphanPeriod = Math.max(previousPeriod, computeOrphanPeriod());
+    return orphanPeriod > previousPeriod;
   }
 
   void start(TableOptions options, Executor executor) {
@@ -142,9 +174,9 @@ final class TableMaintenance implements AutoCloseable {
                 context.scheduler(),
                 executor,
                 "collect orphans of table " + table.tableName(),
-                orphanInterval,
+                Collections.min(List.of(orphanInterval.dividedBy(4), MAX_PERIOD_CHECK_INTERVAL)),
                 () -> {
-                  if (isOrphanCollectionDue()) {
+                  if (advanceOrphanPeriod() && isOrphanCollectionDue()) {
                     runExclusively(this::collectOrphansIfDue);
                   }
                 }));
@@ -199,9 +231,41 @@ final class TableMaintenance implements AutoCloseable {
   void expireAndCollect() {
     runExclusively(() -> {
       expireSnapshots();
-      checkTerm(context.coordinator().advanceCollectionEpoch(table.tableId(), term, 0));
+      var _ = endEpoch();
       collectOrphans();
     });
+  }
+
+  /** Collects the orphans of all epochs, for a storage node that may have missed deletions. */
+  void collectOrphansOf(String storageNodeId) {
+    if (!context.membership().refreshView().isAlive(storageNodeId)) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "a listing would skip the suspected node=" + storageNodeId);
+    }
+    long requestNumber = collectionRequestCount.incrementAndGet();
+    runExclusively(() -> {
+      if (requestNumber <= coveredRequestCount) {
+        return;
+      }
+      long requestCount = collectionRequestCount.get();
+      // If the node has changes that the coordinators lack, this stops the cluster first.
+      context.tryCopyCatalog(null);
+      long epoch = endEpoch();
+      var backoff = new Backoff(context.scheduler(), RUNNING_EPOCH_TIMEOUT);
+      while (minimumRunningEpoch.getAsLong() < epoch && backoff.hasTimeLeft()) {
+        context.scheduler().sleep(backoff.takeDelay());
+      }
+      collectOrphans();
+      coveredRequestCount = requestCount;
+    });
+  }
+
+  /** Returns the next epoch. The orphan floor stays. */
+  private long endEpoch() {
+    TableState state = context.coordinator().advanceCollectionEpoch(table.tableId(), term, 0);
+    checkTerm(state);
+    return state.collectionEpoch();
   }
 
   TableAudit auditTable(boolean isRefreshed) {

@@ -37,6 +37,8 @@ public final class CommitterProtocol {
       new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
   public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =
       new RpcMethod<>("committer.maintain", MaintenanceRequest.class, Empty.class);
+  public static final RpcMethod<CollectionRequest, Empty> COLLECT_ORPHANS =
+      new RpcMethod<>("committer.collectOrphans", CollectionRequest.class, Empty.class);
   public static final RpcMethod<AuditRequest, TableAudit> AUDIT =
       new RpcMethod<>("committer.audit", AuditRequest.class, TableAudit.class);
 
@@ -285,4 +287,7 @@ public final class CommitterProtocol {
 
   /** Asks for a task, and is answered when it is done. */
   public record MaintenanceRequest(String tableId, MaintenanceTask task) {}
+
+  /** Asks for an orphan collection that includes a storage node, and is answered after it. */
+  public record CollectionRequest(String tableId, String storageNodeId) {}
 }

@@ -118,7 +118,21 @@ final class Scenario {
         steps);
   }
 
+  /** Runs a scenario in which orphans are collected without a request. */
+  static void runScenario(Duration orphanInterval, Consumer<Scenario> steps) {
+    runScenario(
+        TABLE,
+        TABLE.createDefinition(2, Map.of()),
+        createSettings(SizeLimits.DEFAULT, Duration.ZERO, orphanInterval),
+        steps);
+  }
+
   private static ServerSettings createSettings(SizeLimits sizeLimits, Duration compactionDelay) {
+    return createSettings(sizeLimits, compactionDelay, Duration.ofHours(1));
+  }
+
+  private static ServerSettings createSettings(
+      SizeLimits sizeLimits, Duration compactionDelay, Duration orphanInterval) {
     return new ServerSettings(
         2,
         MEMORY_BYTES,
@@ -129,7 +143,7 @@ final class Scenario {
         256 << 10,
         1 << 20,
         sizeLimits,
-        Duration.ofHours(1),
+        orphanInterval,
         Duration.ofSeconds(30),
         ServerSettings.GROUP_INTERVAL,
         compactionDelay);

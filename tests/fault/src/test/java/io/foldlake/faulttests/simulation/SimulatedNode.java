@@ -18,6 +18,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.committer.OrphanCollectionClient;
 import io.foldlake.storage.CopyRemover;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
@@ -225,7 +226,7 @@ final class SimulatedNode {
     storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
-    storage.start();
+    storage.start(new OrphanCollectionClient(transport, membership)::collectOrphans);
     store = new ReplicatedObjectStore(started, transport, membership, storage);
     context = new ServerContext(started, transport, membership, coordinator, store);
     coordinator.setCatalogWriter(new CatalogCopier(context)::storeCopy);
