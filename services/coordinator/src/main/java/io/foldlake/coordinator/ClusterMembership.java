@@ -32,8 +32,6 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   /** Longer than a heartbeat is held, and short enough to repeat a lost one before suspicion. */
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(320);
 
-  private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(600);
-
   private final CoordinatorClient client;
   private final PeerMonitor peerMonitor;
   private final NodeInfo localNode;
@@ -51,6 +49,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile long answeredAtNanos;
   private volatile boolean isClosed;
   private boolean isLastHeartbeatAnswered;
+  private long heartbeatNanos;
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
 
@@ -147,7 +146,10 @@ public final class ClusterMembership implements Membership, AutoCloseable {
 
   private PeerMonitor.PeerReply answerProbe() {
     return new PeerMonitor.PeerReply(
-        registration.isDone() && !hasReachedLeaderWithin(LEADER_LOSS_TIMEOUT));
+        registration.isDone()
+            && !hasReachedLeaderWithin(
+                ClusterMonitor.computeSuspicionTimeout(
+                    client.getConnection().getNetworkDelayMillis())));
   }
 
   private void probePeers() {
@@ -179,6 +181,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
                 .callLeader(
                     CoordinatorProtocol.HEARTBEAT, this::createHeartbeat, HEARTBEAT_TIMEOUT));
         answeredAtNanos = client.getScheduler().getNanoTime();
+        client.getConnection().recordHeartbeatTime(answeredAtNanos - heartbeatNanos);
         isLastHeartbeatAnswered = true;
         registration.complete(null);
       } catch (FoldlakeException e) {
@@ -194,6 +197,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private Heartbeat createHeartbeat(LeaderInfo leader) {
     lock.lock();
     try {
+      heartbeatNanos = client.getScheduler().getNanoTime();
       boolean followsAnswer = isLastHeartbeatAnswered;
       isLastHeartbeatAnswered = false;
       boolean isSameTerm = leader.term() == suspicionTerm;
@@ -209,6 +213,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           client.getScheduler().getCurrentTimeMillis(),
           client.getClock().findInheritedTime(leader.term()),
           followsAnswer,
+          client.getConnection().getNetworkDelayMillis(),
           NodeVersion.LOCAL,
           peerMonitor.getReport());
     } finally {

@@ -146,7 +146,7 @@ final class ClusterMonitor {
         dueHeartbeats.add(held);
         return held.response();
       }
-      node.suspicionTick = tick + chooseSuspicionTicks(node);
+      node.suspicionTick = tick + chooseSuspicionTicks(node, heartbeat.networkDelayMillis());
       node.heartbeatTick = tick;
       node.hasSentHeartbeat = true;
       node.clockOffset.addSample(heartbeat.wallClockMillis(), clock.getMonotonicMillis());
@@ -303,10 +303,11 @@ final class ClusterMonitor {
   }
 
   /** Notes whether a node's heartbeat is late, and returns how long to wait for its next one. */
-  private int chooseSuspicionTicks(NodeState node) {
+  private int chooseSuspicionTicks(NodeState node, long networkDelayMillis) {
+    int suspicionTicks = (int) computeSuspicionTimeout(networkDelayMillis).dividedBy(TICK_INTERVAL);
     long silentTicks = tick - node.heartbeatTick;
     if (node.hasSentHeartbeat
-        && silentTicks >= SUSPICION_TICKS
+        && silentTicks >= suspicionTicks
         && silentTicks < OVERLOAD_SUSPICION_TICKS) {
       lateHeartbeatTicks.addLast(tick);
     }
@@ -315,7 +316,14 @@ final class ClusterMonitor {
             && tick - lateHeartbeatTicks.getFirst() > OVERLOAD_WINDOW_TICKS)) {
       lateHeartbeatTicks.removeFirst();
     }
-    return isSaturated() ? OVERLOAD_SUSPICION_TICKS : SUSPICION_TICKS;
+    return Math.max(suspicionTicks, isSaturated() ? OVERLOAD_SUSPICION_TICKS : 0);
+  }
+
+  /** Returns a timeout within which a node has repeated a lost heartbeat. */
+  static Duration computeSuspicionTimeout(long networkDelayMillis) {
+    return TICK_INTERVAL
+        .multipliedBy(SUSPICION_TICKS)
+        .plusMillis(LeaderConnection.NETWORK_DELAYS_PER_ATTEMPT * networkDelayMillis);
   }
 
   /** Returns whether the data nodes cannot use this leader, once per {@link #MIN_TERM_TICKS}. */

@@ -137,6 +137,7 @@ final class CoordinatorProtocol {
    * @param hasSeenOpenCatalog whether any leader has served its catalog since the sender's start
    * @param inheritedTime the sender's cluster time, if it stems from an earlier term
    * @param followsAnswer whether the sender got the answer to its previous heartbeat
+   * @param networkDelayMillis see {@link LeaderConnection#getNetworkDelayMillis}
    */
   record Heartbeat(
       long term,
@@ -150,6 +151,7 @@ final class CoordinatorProtocol {
       long wallClockMillis,
       @Nullable InheritedTime inheritedTime,
       boolean followsAnswer,
+      long networkDelayMillis,
       NodeVersion nodeVersion,
       PeerMonitor.PeerReport peerReport) {}
 

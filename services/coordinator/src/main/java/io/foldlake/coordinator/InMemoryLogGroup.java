@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,16 @@ public final class InMemoryLogGroup {
           deposeLeader();
         }
       }
+    }
+
+    @Override
+    public CompletableFuture<?> transferLeadership(Predicate<String> isEligible) {
+      listMemberAddresses().stream()
+          .filter(
+              other -> getLeadership() != null && !other.equals(address) && isEligible.test(other))
+          .findFirst()
+          .ifPresent(InMemoryLogGroup.this::electLeader);
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override

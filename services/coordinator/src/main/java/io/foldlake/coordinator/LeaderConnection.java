@@ -14,8 +14,9 @@ import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,7 +41,20 @@ final class LeaderConnection {
   /** Longer than a heartbeat is held. */
   private static final Duration PROBE_DELAY = Duration.ofMillis(270);
 
-  private static final Duration PROBE_TIMEOUT = CoordinatorProtocol.PROBE_HOLD_TIME.plusMillis(200);
+  /** A member is probed again after this time, but a distant one's answer still counts. */
+  private static final Duration PROBE_INTERVAL =
+      CoordinatorProtocol.PROBE_HOLD_TIME.plusMillis(200);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The time for which the leader holds a heartbeat, and one tick. */
+  private static final Duration MAX_PROMPT_HEARTBEAT_TIME = Duration.ofMillis(250);
+
+  private static final long MAX_NETWORK_DELAY_MILLIS = 500;
+
+  /** A request also takes a round trip among the members, and the delay omits a part of each. */
+  static final int NETWORK_DELAYS_PER_ATTEMPT = 4;
+
   private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(25);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
 
@@ -50,7 +64,8 @@ final class LeaderConnection {
   private final Transport transport;
   private final Scheduler scheduler;
   private final List<String> configuredAddresses;
-  private final Set<String> probedAddresses = new HashSet<>();
+  private final SustainedDelay heartbeatTime = new SustainedDelay();
+  private final Map<String, Long> probeNanosByAddress = new HashMap<>();
   private final SortedMap<String, List<String>> memberAddressesByReporter = new TreeMap<>();
   private CompletableFuture<LeaderInfo> leader = new CompletableFuture<>();
   private @Nullable String clusterId;
@@ -73,14 +88,15 @@ final class LeaderConnection {
    * #REQUEST_TIMEOUT}.
    *
    * @param createRequest called once per attempt
-   * @param firstAttemptTimeout doubles with each attempt that times out
+   * @param firstAttemptTimeout on a fast network. It doubles with each attempt that times out
    */
   <Q, R> R callLeader(
       RpcMethod<Q, R> method, Function<LeaderInfo, Q> createRequest, Duration firstAttemptTimeout) {
     Backoff backoff = new Backoff(scheduler, REQUEST_TIMEOUT);
     RetryBudget budget = scheduler.getRetryBudget();
     long attemptedTerm = -1;
-    Duration attemptTimeout = firstAttemptTimeout;
+    Duration attemptTimeout =
+        firstAttemptTimeout.plusMillis(NETWORK_DELAYS_PER_ATTEMPT * getNetworkDelayMillis());
     RuntimeException lastFailure = null;
     while (backoff.hasTimeLeft()) {
       CompletableFuture<LeaderInfo> discovery = getLeader();
@@ -153,6 +169,18 @@ final class LeaderConnection {
     return true;
   }
 
+  void recordHeartbeatTime(long nanos) {
+    heartbeatTime.addSample(nanos);
+  }
+
+  /** Returns how much longer the recent heartbeats took than they do on a fast network. */
+  long getNetworkDelayMillis() {
+    return Math.clamp(
+        heartbeatTime.getDelay().minus(MAX_PROMPT_HEARTBEAT_TIME).toMillis(),
+        0,
+        MAX_NETWORK_DELAY_MILLIS);
+  }
+
   /** Returns null until a leader is found, and never changes afterwards. */
   synchronized @Nullable String findClusterId() {
     return clusterId;
@@ -196,8 +224,10 @@ final class LeaderConnection {
   private void probeMembers() {
     Set<String> addresses = listAddresses();
     synchronized (this) {
-      addresses.removeAll(probedAddresses);
-      probedAddresses.addAll(addresses);
+      long nowNanos = scheduler.getNanoTime();
+      probeNanosByAddress.values().removeIf(nanos -> nowNanos - nanos >= PROBE_INTERVAL.toNanos());
+      addresses.removeAll(probeNanosByAddress.keySet());
+      addresses.forEach(address -> probeNanosByAddress.put(address, nowNanos));
     }
     for (String address : addresses) {
       var _ =
@@ -208,7 +238,7 @@ final class LeaderConnection {
   }
 
   private synchronized void finishProbe(String address, @Nullable ProbeResponse response) {
-    probedAddresses.remove(address);
+    probeNanosByAddress.remove(address);
     if (response == null) {
       return;
     }

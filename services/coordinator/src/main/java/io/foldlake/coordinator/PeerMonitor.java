@@ -43,6 +43,9 @@ final class PeerMonitor {
   private static final int SAMPLE_NODE_COUNT = 4;
   private static final int CONFIRMING_ROUND_COUNT = 3;
 
+  /** An answer that is neither prompt nor late weighs 1, so such answers end a report in 10 s. */
+  private static final int CLEAR_ROUND_WEIGHT = 7;
+
   /** Fewer, since these rounds wait longer for an answer. */
   private static final int CUT_OFF_ROUND_COUNT = 2;
 
@@ -71,8 +74,8 @@ final class PeerMonitor {
   private int cutOffRoundCount;
   private int storageFailureRoundCount;
 
-  /** By node id, the consecutive rounds whose result contradicts {@code report}. */
-  private Map<String, Integer> contraryRoundCounts = Map.of();
+  /** By node id, the weight of the consecutive rounds whose result contradicts {@code report}. */
+  private Map<String, Integer> contraryScores = Map.of();
 
   PeerMonitor(Transport transport, Scheduler scheduler, NodeInfo localNode) {
     this.transport = transport;
@@ -164,17 +167,20 @@ final class PeerMonitor {
     // Otherwise this node, which counts for its own side, is cut off, or all nodes are overloaded.
     boolean areMostPrompt = 2 * (promptIds.size() + 1) > probes.size() + 1;
     List<String> unresponsiveIds = new ArrayList<>();
-    Map<String, Integer> roundCounts = new HashMap<>();
+    Map<String, Integer> scores = new HashMap<>();
     for (String nodeId : probes.keySet()) {
       boolean isReported = reportedIds.contains(nodeId);
-      boolean isLate = areMostPrompt && !(isReported ? promptIds : timelyIds).contains(nodeId);
-      int roundCount = isLate == isReported ? 0 : contraryRoundCounts.getOrDefault(nodeId, 0) + 1;
-      roundCounts.put(nodeId, roundCount % CONFIRMING_ROUND_COUNT);
-      if (roundCount == CONFIRMING_ROUND_COUNT ? isLate : isReported) {
+      boolean isLate = areMostPrompt && !timelyIds.contains(nodeId);
+      int weight =
+          isReported && areMostPrompt && !promptIds.contains(nodeId) ? 1 : CLEAR_ROUND_WEIGHT;
+      int score = isLate == isReported ? 0 : contraryScores.getOrDefault(nodeId, 0) + weight;
+      boolean isConfirmed = score >= CONFIRMING_ROUND_COUNT * CLEAR_ROUND_WEIGHT;
+      scores.put(nodeId, isConfirmed ? 0 : score);
+      if (isConfirmed ? isLate : isReported) {
         unresponsiveIds.add(nodeId);
       }
     }
-    contraryRoundCounts = roundCounts;
+    contraryScores = scores;
     return unresponsiveIds;
   }
 

@@ -10,6 +10,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,12 @@ public interface ReplicatedLog {
 
   /** Starts to end this member's leadership, so that the group elects again. Does not block. */
   void stepDown();
+
+  /**
+   * Makes another member with an eligible address the leader, without an election timeout.
+   * Completes in any way when the attempt has ended, and at once on a follower. Does not block.
+   */
+  CompletableFuture<?> transferLeadership(Predicate<String> isEligible);
 
   /** Blocks until {@code address} is not a member. */
   void removeMember(String address);

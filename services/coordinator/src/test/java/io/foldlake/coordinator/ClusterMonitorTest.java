@@ -53,6 +53,7 @@ class ClusterMonitorTest {
             0,
             null,
             false,
+            0,
             NodeVersion.LOCAL,
             PeerMonitor.PeerReport.NONE));
   }
@@ -121,6 +122,7 @@ class ClusterMonitorTest {
                   wallClockMillis[index],
                   null,
                   false,
+                  0,
                   NodeVersion.LOCAL,
                   PeerMonitor.PeerReport.NONE));
       assertThat(monitor.followWallClocks()).isNull();

@@ -26,10 +26,20 @@ final class LogHealth {
   private static final int LEADER_STALL_SAMPLE_COUNT = 10;
   private static final int REQUEST_STALL_SAMPLE_COUNT = 30;
 
+  /** A leader is slow if it lags in a third of the last 30 samples. */
+  private static final int SLOWNESS_WINDOW_MASK = (1 << 30) - 1;
+
+  private static final int SLOW_SAMPLE_COUNT = 10;
+
   private volatile @Nullable String failure;
   private volatile boolean isYielding;
   private volatile CompletableFuture<?> awaitedReply = CompletableFuture.completedFuture(null);
   private long sampledFlushIndex;
+  private long sampledQuorumIndex = -1;
+
+  /** A bit for each sample, set if the log lacked what a majority had synced one sample before. */
+  private int laggingSampleBits;
+
   private int laggingSampleCount;
   private boolean isRequestRunning;
   private int requestSampleCount;
@@ -109,6 +119,9 @@ final class LogHealth {
   synchronized void addSample(long flushIndex, long quorumIndex) {
     requestSampleCount += isRequestRunning ? 1 : 0;
     unstoredTermSampleCount++;
+    laggingSampleBits =
+        (laggingSampleBits << 1 | (flushIndex < sampledQuorumIndex ? 1 : 0)) & SLOWNESS_WINDOW_MASK;
+    sampledQuorumIndex = quorumIndex;
     if (flushIndex != sampledFlushIndex) {
       sampledFlushIndex = flushIndex;
       laggingSampleCount = 0;
@@ -120,5 +133,14 @@ final class LogHealth {
           flushIndex,
           quorumIndex);
     }
+  }
+
+  /** Returns, once for each series of samples, whether the leader's syncs delay the commits. */
+  synchronized boolean takeSlownessReport() {
+    boolean isSlow = Integer.bitCount(laggingSampleBits) >= SLOW_SAMPLE_COUNT;
+    if (isSlow) {
+      laggingSampleBits = 0;
+    }
+    return isSlow && canLead();
   }
 }

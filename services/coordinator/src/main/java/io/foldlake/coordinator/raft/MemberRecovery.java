@@ -99,12 +99,17 @@ final class MemberRecovery {
     }
   }
 
-  /** Detects a stalled log. It needs its own task, because the recovery waits for the disk. */
-  void sampleUntilClosed() {
+  /**
+   * Detects a stalled log, and measures the network. It needs its own task, because the recovery
+   * waits for the disk.
+   */
+  void sampleUntilClosed(MemberRoundTrips roundTrips) {
     while (!scheduler.await(closed, LogHealth.SAMPLE_INTERVAL)) {
       RatisServer server = storage.findServer();
       if (server != null) {
         server.sampleProgress();
+        roundTrips.pingMembers(List.copyOf(server.getConfiguration().listAllMembers()));
+        server.followRoundTrip(roundTrips.getQuorumRoundTrip());
       }
     }
   }

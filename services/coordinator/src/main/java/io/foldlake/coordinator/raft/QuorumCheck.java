@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumCheck {
   private static final Duration HEDGE_DELAY = Duration.ofMillis(10);
-  private static final Duration ROUND_TIMEOUT = Duration.ofMillis(400);
+
+  /** A round waits this much longer than the election timeout. */
+  private static final Duration ROUND_TIMEOUT_MARGIN = Duration.ofMillis(100);
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final ReplicatedLog.Leadership leadership;
   private final Supplier<Configuration> getConfiguration;
+  private final Supplier<Duration> getElectionTimeout;
   private volatile List<String> preferredAddresses = List.of();
   private @Nullable CompletableFuture<Void> queuedRound;
   private boolean isRoundRunning;
@@ -40,7 +43,9 @@ final class QuorumCheck {
       Transport transport,
       Scheduler scheduler,
       ReplicatedLog.Leadership leadership,
-      Supplier<Configuration> getConfiguration) {
+      Supplier<Configuration> getConfiguration,
+      Supplier<Duration> getElectionTimeout) {
+    this.getElectionTimeout = getElectionTimeout;
     this.transport = transport;
     this.scheduler = scheduler;
     this.leadership = leadership;
@@ -87,8 +92,9 @@ final class QuorumCheck {
       }
     }
     Configuration configuration = getConfiguration.get();
+    Duration timeout = getElectionTimeout.get().plus(ROUND_TIMEOUT_MARGIN);
     CompletableFuture<List<String>> attempt =
-        askMembers(configuration, preferredAddresses, ROUND_TIMEOUT);
+        askMembers(configuration, preferredAddresses, timeout);
     synchronized (this) {
       firstAttempt = attempt;
       setHedgeTimer();
@@ -96,7 +102,7 @@ final class QuorumCheck {
     var _ =
         attempt
             .exceptionallyCompose(
-                _ -> askMembers(configuration, configuration.listAllMembers(), ROUND_TIMEOUT))
+                _ -> askMembers(configuration, configuration.listAllMembers(), timeout))
             .whenComplete((supporters, failure) -> {
               if (failure == null) {
                 preferredAddresses = supporters;

@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -63,6 +64,19 @@ final class RaftMessageHandlers {
           AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
           checkLeader(server, request.getServerRequest(), request.getLeaderTerm());
           return server.appendEntries(request);
+        });
+    registerHandler(
+        RaftProtocol.START_ELECTION,
+        (server, content) -> {
+          var request = StartLeaderElectionRequestProto.parseFrom(content);
+          // Its requests for votes pass the gates as in any election. This only spares a term.
+          gate.checkVote(
+              transport.getLocalAddress(),
+              server.getInfo().getCurrentTerm() + 1,
+              server.getLastEntry(),
+              false);
+          server.getStateMachine().forgetLeader();
+          return server.getProtocol().startLeaderElection(request);
         });
     registerHandler(
         RaftProtocol.INSTALL_SNAPSHOT,

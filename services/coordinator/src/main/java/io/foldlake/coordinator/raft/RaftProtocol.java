@@ -2,6 +2,7 @@ package io.foldlake.coordinator.raft;
 
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.WorkClass;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,6 +17,10 @@ final class RaftProtocol {
       createRatisMethod("appendEntries");
   static final RpcMethod<RaftMessage, RaftMessage> INSTALL_SNAPSHOT =
       createRatisMethod("installSnapshot");
+  static final RpcMethod<RaftMessage, RaftMessage> START_ELECTION =
+      createRatisMethod("startElection");
+  static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>("raft.ping", Empty.class, Empty.class, WorkClass.CONTROL);
   static final RpcMethod<ReportRequest, Report> REPORT_LOG =
       new RpcMethod<>("raft.reportLog", ReportRequest.class, Report.class);
   static final RpcMethod<JoinRequest, Empty> JOIN_GROUP =

@@ -17,11 +17,11 @@ import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       }
       log.registerHandlers();
       scheduler.execute(log.recovery::runUntilClosed);
-      scheduler.execute(log.recovery::sampleUntilClosed);
+      var roundTrips = new MemberRoundTrips(transport, scheduler);
+      scheduler.execute(() -> log.recovery.sampleUntilClosed(roundTrips));
       return log;
     } catch (IOException e) {
       throw new UncheckedIOException(
@@ -210,7 +211,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                         server.getStateMachine().getState(),
                         server.getStateMachine().getPreviousLeaderAddress(),
                         server.getStateMachine().getLastEntryTerm()),
-                    server::getConfiguration));
+                    server::getConfiguration,
+                    server::getElectionTimeout));
     return check.getLeadership().term() == term ? check : null;
   }
 
@@ -272,6 +274,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
   }
 
+  @Override
+  public CompletableFuture<?> transferLeadership(Predicate<String> isEligible) {
+    RatisServer server = storage.findServer();
+    return server == null
+        ? CompletableFuture.completedFuture(null)
+        : server.transferLeadership(isEligible);
+  }
+
   private Empty addMember(JoinRequest request) {
     gate.requireClusterId(request.clusterId());
     requireQuorumCheck();
@@ -308,7 +318,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     try {
       Futures.join(
           check.askMembers(
-              new Configuration(remaining, List.of()), remaining, Duration.ofMillis(500)));
+              new Configuration(remaining, List.of()),
+              remaining,
+              storage.requireServer().getElectionTimeout().plusMillis(200)));
     } catch (FoldlakeException e) {
       throw FoldlakeException.invalidArgument(
           "Cannot remove address=%s: the remaining members have no quorum. %s",

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -135,8 +137,9 @@ final class RatisServer implements AutoCloseable {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(300));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(450));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(ElectionTimeout.MIN_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(
+        properties, convertMillis(ElectionTimeout.computeUpperMillis(ElectionTimeout.MIN_MILLIS)));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, convertMillis(100));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
     RaftServerConfigKeys.setStagingTimeout(properties, convertMillis(5_000));
@@ -226,13 +229,25 @@ final class RatisServer implements AutoCloseable {
             .build();
   }
 
-  /** Gives {@link LogHealth} a sample. Does not touch the disk. */
+  /** Gives {@link LogHealth} a sample, and acts on it. Does not touch the disk. */
   void sampleProgress() {
     long[] matchIndexes = requireNonNullElse(getInfo().getFollowerMatchIndices(), new long[0]);
     Arrays.sort(matchIndexes);
     int position = matchIndexes.length - (getConfiguration().members().size() / 2 + 1);
     health.addSample(
         getFlushIndex(), position < 0 ? RaftLog.INVALID_LOG_INDEX : matchIndexes[position]);
+    if (health.takeSlownessReport()) {
+      LOG.warn("The coordinator gives up its leadership: a majority keeps syncing its log first");
+      var _ = transferLeadership(_ -> true);
+    }
+  }
+
+  void followRoundTrip(Duration roundTrip) {
+    ElectionTimeout.followRoundTrip(division.properties(), roundTrip);
+  }
+
+  Duration getElectionTimeout() {
+    return Duration.ofMillis(division.properties().minRpcTimeoutMs());
   }
 
   long getFlushIndex() {
@@ -350,18 +365,34 @@ final class RatisServer implements AutoCloseable {
   /** Names no successor: an ordinary election follows, which passes the recovery gate. */
   void stepDown() {
     rpc.deferCandidacy(getInfo().getCurrentTerm(), STEP_DOWN_TIMEOUT_MILLIS);
+    var _ = requestTransfer(null, STEP_DOWN_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Lets the eligible follower with the longest log start an election, and completes when that has
+   * ended in any way. Writes are refused meanwhile.
+   */
+  CompletableFuture<?> transferLeadership(Predicate<String> isEligible) {
+    return rpc.findSuccessor(isEligible.and(getConfiguration().members()::contains))
+        .filter(_ -> getInfo().isLeader())
+        .<CompletableFuture<?>>map(
+            address -> requestTransfer(createPeerId(address), getElectionTimeout().toMillis()))
+        .orElse(CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<?> requestTransfer(@Nullable RaftPeerId successor, long timeoutMillis) {
     try {
-      var _ =
-          server.transferLeadershipAsync(
-              new TransferLeadershipRequest(
-                  clientId,
-                  server.getId(),
-                  GROUP_ID,
-                  nextCallId.incrementAndGet(),
-                  null,
-                  STEP_DOWN_TIMEOUT_MILLIS));
+      return server.transferLeadershipAsync(
+          new TransferLeadershipRequest(
+              clientId,
+              server.getId(),
+              GROUP_ID,
+              nextCallId.incrementAndGet(),
+              successor,
+              timeoutMillis));
     } catch (IOException e) {
       LOG.warn("Cannot step down: {}", e.toString());
+      return CompletableFuture.failedFuture(e);
     }
   }
 

@@ -76,6 +76,11 @@ final class RatisStateMachine extends BaseStateMachine {
     return previousLeaderAddress;
   }
 
+  /** A leader that hands over its role has not been silent, so it is not suspected early. */
+  void forgetLeader() {
+    leaderAddress = null;
+  }
+
   @Override
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {

@@ -14,7 +14,9 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -86,6 +89,17 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     return follower == null
         || requireNonNull(follower.acceptedAt().get()).elapsedTimeMs()
             < INACTIVITY_TIMEOUT.toMillis();
+  }
+
+  /** On a leader, returns the eligible follower with the longest log, or the latest answer. */
+  Optional<String> findSuccessor(Predicate<String> isEligible) {
+    return followers.entrySet().stream()
+        .filter(entry -> isEligible.test(entry.getKey()) && isFollowerActive(entry.getKey()))
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong((Follower follower) -> follower.info().getMatchIndex())
+                    .thenComparing(follower -> requireNonNull(follower.acceptedAt().get()))))
+        .map(Map.Entry::getKey);
   }
 
   @Override
@@ -190,7 +204,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("Leadership transfer is disabled: it would bypass the recovery gate");
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(RaftProtocol.START_ELECTION, request.getServerRequest(), request, () -> {}));
   }
 
   private static String getReceiver(RaftRpcRequestProto header) {

@@ -29,4 +29,24 @@ class LogHealthTest {
     observeTerms(2, 1, 40);
     assertThatThrownBy(health::requireNoFailure).hasMessageContaining("term=2 was not stored");
   }
+
+  /** The majority syncs each entry at once, and the next entry follows the leader's sync. */
+  private boolean isSlownessReported(int samplesPerSync) {
+    boolean isReported = false;
+    for (int sample = 0; sample < 60; sample++) {
+      health.addSample(sample / samplesPerSync, sample / samplesPerSync + 1);
+      isReported |= health.takeSlownessReport();
+    }
+    return isReported;
+  }
+
+  @Test
+  void reportsALeaderWhoseSyncsTakeSeveralSamples() {
+    assertThat(isSlownessReported(3)).isTrue();
+  }
+
+  @Test
+  void acceptsALeaderThatSyncsWithinASample() {
+    assertThat(isSlownessReported(1)).isFalse();
+  }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
-import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ReplicatedLog;
 import io.foldlake.coordinator.TableState;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RatisGroupTest {
@@ -122,14 +120,44 @@ class RatisGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the round-trip time exceeds the election timeout",
-      withExceptions = FoldlakeException.class)
   void continuesWithARoundTripTimeOf600Millis() {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       group.network.setRequestDelay(Duration.ofMillis(600));
       group.commitSnapshots(3);
       assertThat(group.getClient().listTables()).hasSize(1);
+    }
+  }
+
+  @Test
+  void electsAnotherLeaderWithARoundTripTimeOf600Millis() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(1);
+      String leader = group.awaitLeader();
+      group.network.setRequestDelay(Duration.ofMillis(600));
+      group.stopMember(leader);
+      group.awaitLeader();
+      group.commitSnapshots(2);
+      group.assertNoCommitLost();
+    }
+  }
+
+  @Test
+  void transfersLeadershipToTheEligibleMember() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      for (String successor : group.listMembersLeaderFirst().reversed()) {
+        group.commitSnapshots(2);
+        waitUntil(
+            "the successor leads",
+            () -> {
+              group
+                  .getLog(group.awaitLeader())
+                  .transferLeadership(successor::equals)
+                  .exceptionally(_ -> null)
+                  .join();
+              return group.awaitLeader().equals(successor);
+            });
+        group.assertNoCommitLost();
+      }
     }
   }
 

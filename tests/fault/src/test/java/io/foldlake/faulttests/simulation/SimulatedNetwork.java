@@ -31,6 +31,7 @@ final class SimulatedNetwork {
 
   private final EventLoop loop;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Map<String, Long> roundTripNanosByAddress = new HashMap<>();
   private final Set<List<String>> blockedLinks = new HashSet<>();
   private final Set<List<String>> blockedDataLinks = new HashSet<>();
   private double faultProbability;
@@ -98,6 +99,11 @@ final class SimulatedNetwork {
     addedDelayNanos = delay.toNanos();
   }
 
+  /** Adds to the round trip of all later messages between a node and any other. */
+  void setDistance(String address, Duration roundTrip) {
+    roundTripNanosByAddress.put(address, roundTrip.toNanos());
+  }
+
   /** Delivers every later request of one method twice. */
   void duplicateRequests(RpcMethod<?, ?> method) {
     duplicatedMethod = method;
@@ -116,7 +122,12 @@ final class SimulatedNetwork {
             receiver.process.getHardware().receiveMessage(workClass, sizeBytes, delivery);
           }
         };
-    long delayNanos = workClass == WorkClass.CONTROL ? 0 : addedDelayNanos;
+    long delayNanos =
+        (workClass == WorkClass.CONTROL ? 0 : addedDelayNanos)
+            + Math.max(
+                    roundTripNanosByAddress.getOrDefault(from, 0L),
+                    roundTripNanosByAddress.getOrDefault(to, 0L))
+                / 2;
     if (blockedLinks.contains(List.of(from, to)) || loop.drawChance(faultProbability)) {
       return;
     }
