@@ -40,6 +40,16 @@ final class AdmissionControl {
     return buckets;
   }
 
+  /** Returns those of {@code buckets} that pause after each commit. */
+  static BitSet selectPacedBuckets(Snapshot head, BitSet buckets) {
+    int pacedRunCount = head.getDefinition().options().getPacedSortedRuns();
+    BitSet paced = new BitSet();
+    buckets.stream()
+        .filter(bucket -> head.getBuckets().get(bucket).runs().size() >= pacedRunCount)
+        .forEach(paced::set);
+    return paced;
+  }
+
   /** Returns whether no bucket is delayed after {@code roundCount} more snapshots. */
   static boolean hasHeadroom(Snapshot head, int roundCount) {
     int pacedRunCount = head.getDefinition().options().getPacedSortedRuns();

@@ -57,6 +57,13 @@ final class CommitGroup {
   private final List<Runnable> historyAnswers = new ArrayList<>();
   private final Map<Long, Boolean> outgrownBySchemaId = new HashMap<>();
   private final BitSet buckets = new BitSet();
+
+  /**
+   * Includes the paced buckets of each delayed commit. Later, narrower commits would otherwise keep
+   * one of its buckets delayed at all times.
+   */
+  private final BitSet delayedBuckets = new BitSet();
+
   private final Map<KeyPosition, Integer> sampleCountsByKey = new TreeMap<>(KeyPosition.ORDER);
 
   /** Whether a commit can have more rows of a key that fills a chunk, which cannot be cut. */
@@ -92,6 +99,7 @@ final class CommitGroup {
     this.tableName = tableName;
     this.base = base;
     this.limits = limits;
+    delayedBuckets.or(limits.delayedBuckets());
     areAlterationsBlocked = pendingCommits.stream().anyMatch(PendingCommit::blocksAlterations);
     for (PendingCommit commit : pendingCommits) {
       String writerId = commit.getDescriptor().writerId();
@@ -443,12 +451,9 @@ final class CommitGroup {
       }
       return false;
     }
-    if (commit.getBuckets().intersects(limits.delayedBuckets())) {
+    if (commit.getBuckets().intersects(delayedBuckets)) {
       int bucket =
-          commit.getBuckets().stream()
-              .filter(limits.delayedBuckets()::get)
-              .findFirst()
-              .orElseThrow();
+          commit.getBuckets().stream().filter(delayedBuckets::get).findFirst().orElseThrow();
       delayCommit(
           commit,
           "compaction is behind: bucket="
@@ -457,6 +462,7 @@ final class CommitGroup {
               + base.getBuckets().get(bucket).runs().size()
               + " of max_sorted_runs="
               + base.getDefinition().options().maxSortedRuns());
+      delayedBuckets.or(AdmissionControl.selectPacedBuckets(base, commit.getBuckets()));
       return false;
     }
     if (limits.retryGate().defersCommit(commit)) {

@@ -109,6 +109,11 @@ final class Scenario {
         steps);
   }
 
+  static void runScenario(
+      TableDefinition definition, Duration compactionDelay, Consumer<Scenario> steps) {
+    runScenario(TABLE, definition, createSettings(SizeLimits.DEFAULT, compactionDelay), steps);
+  }
+
   /** Runs a scenario whose table has many buckets, and large merges from 32 KiB. */
   static void runWideScenario(int bucketCount, Consumer<Scenario> steps) {
     runScenario(
