@@ -156,7 +156,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       paramLabel = "KIND_ROLE",
       converter = Fault.Converter.class,
       description =
-          "Faults of local nodes, in order: kill_, pause_ or slow_, and owner, committer, leader or gateway.")
+          "Faults of local nodes, in order: kill_, stop_, pause_ or slow_, and owner, committer, leader or gateway.")
   private @Nullable List<Fault> faults;
 
   @Option(

@@ -11,6 +11,7 @@ public record Fault(Kind kind, Role role) {
   /** What happens to the node's process. */
   public enum Kind {
     KILL,
+    STOP,
     PAUSE,
     SLOW
   }
@@ -34,7 +35,7 @@ public record Fault(Kind kind, Role role) {
       control.throttleNode(nodeId, duration);
       return;
     }
-    control.signalNode(nodeId, kind == Kind.PAUSE ? "STOP" : "KILL");
+    control.signalNode(nodeId, kind == Kind.PAUSE ? "STOP" : kind == Kind.STOP ? "TERM" : "KILL");
     try {
       Thread.sleep(duration);
     } finally {
@@ -59,7 +60,7 @@ public record Fault(Kind kind, Role role) {
         }
       }
       throw new TypeConversionException(
-          "'%s' is not kill_, pause_ or slow_ followed by owner, committer, leader or gateway"
+          "'%s' is not kill_, stop_, pause_ or slow_ followed by owner, committer, leader or gateway"
               .formatted(text));
     }
   }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -40,6 +41,17 @@ public record ClusterView(
         placement,
         tables,
         clockSteps);
+  }
+
+  /** Returns a copy in which {@code nodeIds} are draining too. */
+  public ClusterView markDraining(Collection<String> nodeIds) {
+    if (nodeIds.isEmpty()) {
+      return this;
+    }
+    SortedMap<String, NodeInfo> marked = new TreeMap<>(nodes);
+    nodeIds.forEach(nodeId -> marked.computeIfPresent(nodeId, (_, node) -> node.markDraining()));
+    return new ClusterView(
+        Collections.unmodifiableSortedMap(marked), suspectedNodeIds, placement, tables, clockSteps);
   }
 
   /** Returns the part of the view that does not change when tables become active or idle. */

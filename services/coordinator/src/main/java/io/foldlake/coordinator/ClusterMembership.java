@@ -48,6 +48,12 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile @Nullable StorageStatus storageStatus;
   private volatile long answeredAtNanos;
   private volatile boolean isClosed;
+  private volatile boolean isStopping;
+
+  /** The leader's view, in which {@code stoppingNodeIds} are not marked. */
+  private ClusterView leaderView = view;
+
+  private List<String> stoppingNodeIds = List.of();
   private boolean isLastHeartbeatAnswered;
   private long heartbeatNanos;
   private long suspicionTerm = -1;
@@ -100,6 +106,15 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   public boolean hasReachedLeaderWithin(Duration duration) {
     return viewVersion != ViewDelta.NO_VERSION
         && client.getScheduler().getNanoTime() - answeredAtNanos <= duration.toNanos();
+  }
+
+  /** Makes all nodes see this one as draining until its next start. The placement map stays. */
+  public void announceStop() {
+    isStopping = true;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
   }
 
   @Override
@@ -214,6 +229,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           client.getClock().findInheritedTime(leader.term()),
           followsAnswer,
           client.getConnection().getNetworkDelayMillis(),
+          isStopping,
           NodeVersion.LOCAL,
           peerMonitor.getReport());
     } finally {
@@ -228,7 +244,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     client.getClock().applyUpdate(update.term(), update.stateVersion(), update.clusterTimeMillis());
     lock.lock();
     try {
-      ClusterView next = view;
+      ClusterView next = leaderView;
       ViewDelta delta = update.delta();
       if (delta != null && delta.version() > viewVersion) {
         next = delta.applyTo(next);
@@ -239,9 +255,12 @@ public final class ClusterMembership implements Membership, AutoCloseable {
               || (update.term() == suspicionTerm
                   && update.suspicionVersion() > suspicionVersion))) {
         next = next.replaceSuspicions(suspectedNodeIds);
+        stoppingNodeIds = update.stoppingNodeIds();
         suspicionTerm = update.term();
         suspicionVersion = update.suspicionVersion();
       }
+      leaderView = next;
+      next = next.markDraining(stoppingNodeIds);
       boolean hasChanged = !next.equals(view);
       if (hasChanged) {
         view = next;

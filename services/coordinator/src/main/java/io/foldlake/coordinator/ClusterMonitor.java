@@ -85,6 +85,7 @@ final class ClusterMonitor {
   private final CatalogGate gate = new CatalogGate();
   private final SortedMap<String, NodeState> nodes = new TreeMap<>();
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
+  private final NavigableSet<String> stoppingNodeIds = new TreeSet<>();
   private final Map<Long, ViewDelta> deltasByKnownVersion = new HashMap<>();
   private final Map<String, List<String>> unresponsiveIdsByReporterId = new HashMap<>();
   private final List<HeldHeartbeat> dueHeartbeats = new ArrayList<>();
@@ -160,6 +161,11 @@ final class ClusterMonitor {
       if (isUnresponsive(heartbeat.nodeId())
           ? suspectedNodeIds.add(heartbeat.nodeId())
           : suspectedNodeIds.remove(heartbeat.nodeId())) {
+        suspicionVersion++;
+      }
+      if (heartbeat.isStopping()
+          ? stoppingNodeIds.add(heartbeat.nodeId())
+          : stoppingNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
       }
       inheritSuspicions(heartbeat.suspectedNodeIds());
@@ -338,6 +344,31 @@ final class ClusterMonitor {
     return true;
   }
 
+  /** Returns whether the leader's node is to give up its work, once per {@link #MIN_TERM_TICKS}. */
+  synchronized boolean shouldTransferLeadership(String leaderNodeId) {
+    if (tick < nextStepDownTick || !isLeaving(leaderNodeId)) {
+      return false;
+    }
+    nextStepDownTick = tick + MIN_TERM_TICKS;
+    return true;
+  }
+
+  /** Returns the addresses of the live coordinators that are neither draining nor stopping. */
+  synchronized List<String> listSuccessorAddresses() {
+    return view.nodes().values().stream()
+        .filter(node ->
+            node.roles().contains(NodeRole.COORDINATOR)
+                && isAlive(node.nodeId())
+                && !isLeaving(node.nodeId()))
+        .map(NodeInfo::address)
+        .toList();
+  }
+
+  private boolean isLeaving(String nodeId) {
+    NodeInfo node = findNode(nodeId);
+    return stoppingNodeIds.contains(nodeId) || (node != null && node.isDraining());
+  }
+
   private boolean isSaturated() {
     return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT;
   }
@@ -443,6 +474,7 @@ final class ClusterMonitor {
         delta,
         suspicionVersion,
         knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds),
+        knownSuspicionVersion == suspicionVersion ? List.of() : List.copyOf(stoppingNodeIds),
         gate.isOpen(),
         clock.getTimeMillis());
   }
@@ -488,6 +520,7 @@ final class ClusterMonitor {
     }
     if (delta.retainedNodeIds() != null) {
       nodes.keySet().retainAll(view.nodes().keySet());
+      stoppingNodeIds.retainAll(view.nodes().keySet());
       if (suspectedNodeIds.retainAll(view.nodes().keySet())) {
         suspicionVersion++;
       }

@@ -152,12 +152,13 @@ final class CoordinatorProtocol {
       @Nullable InheritedTime inheritedTime,
       boolean followsAnswer,
       long networkDelayMillis,
+      boolean isStopping,
       NodeVersion nodeVersion,
       PeerMonitor.PeerReport peerReport) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in
-   * each term.
+   * each term. {@code stoppingNodeIds} belong to the suspicions, and are empty without them.
    */
   record ViewUpdate(
       long term,
@@ -165,6 +166,7 @@ final class CoordinatorProtocol {
       @Nullable ViewDelta delta,
       long suspicionVersion,
       @Nullable List<String> suspectedNodeIds,
+      List<String> stoppingNodeIds,
       boolean isCatalogOpen,
       long clusterTimeMillis) {}
 

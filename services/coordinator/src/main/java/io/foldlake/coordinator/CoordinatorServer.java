@@ -6,6 +6,7 @@ import io.foldlake.runtime.LocalDisk.WriteGuard;
 import io.foldlake.runtime.Scheduler;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -84,6 +85,11 @@ public final class CoordinatorServer implements AutoCloseable {
    */
   public void overrideRecovery() {
     overrideRecovery.run();
+  }
+
+  /** See {@link CoordinatorService#transferLeadership}. */
+  public CompletableFuture<?> transferLeadership() {
+    return service.transferLeadership();
   }
 
   /** Sets a listener for the loss of synced entries under the running member. */

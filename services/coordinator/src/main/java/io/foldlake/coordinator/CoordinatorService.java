@@ -238,6 +238,14 @@ public final class CoordinatorService implements AutoCloseable {
     }
   }
 
+  /** Hands the leadership, if this member has it, to a node that stays. Does not block. */
+  public CompletableFuture<?> transferLeadership() {
+    ClusterMonitor current = monitor;
+    return current != null && isLeading(current)
+        ? log.transferLeadership(current.listSuccessorAddresses()::contains)
+        : CompletableFuture.completedFuture(null);
+  }
+
   private static PendingCheck readPendingCheck(ReadRequest request, ClusterMonitor current) {
     return new PendingCheck(
         current.getGate().isOpen()
@@ -500,6 +508,9 @@ public final class CoordinatorService implements AutoCloseable {
     while (isLeading(current)) {
       scheduler.sleep(ClusterMonitor.TICK_INTERVAL);
       stepDownIfStarved(current);
+      if (current.shouldTransferLeadership(nodeId)) {
+        var _ = transferLeadership();
+      }
       if (current.advanceTick() && suspicion.isDone()) {
         // A leader that is itself cut off fails the confirmation and so suspects no node.
         suspicion =

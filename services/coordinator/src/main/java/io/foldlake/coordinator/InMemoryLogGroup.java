@@ -65,6 +65,10 @@ public final class InMemoryLogGroup {
     return leader != null;
   }
 
+  public synchronized @Nullable String findLeaderAddress() {
+    return leader == null ? null : leader.address;
+  }
+
   public CoordinatorState getState() {
     return state;
   }
@@ -136,7 +140,12 @@ public final class InMemoryLogGroup {
           .filter(
               other -> getLeadership() != null && !other.equals(address) && isEligible.test(other))
           .findFirst()
-          .ifPresent(InMemoryLogGroup.this::electLeader);
+          .ifPresent(successor -> {
+            synchronized (InMemoryLogGroup.this) {
+              lastLeaderAddress = null;
+            }
+            electLeader(successor);
+          });
       return CompletableFuture.completedFuture(null);
     }
 

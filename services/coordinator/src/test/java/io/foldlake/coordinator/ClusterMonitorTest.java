@@ -54,6 +54,7 @@ class ClusterMonitorTest {
             null,
             false,
             0,
+            false,
             NodeVersion.LOCAL,
             PeerMonitor.PeerReport.NONE));
   }
@@ -123,6 +124,7 @@ class ClusterMonitorTest {
                   null,
                   false,
                   0,
+                  false,
                   NodeVersion.LOCAL,
                   PeerMonitor.PeerReport.NONE));
       assertThat(monitor.followWallClocks()).isNull();

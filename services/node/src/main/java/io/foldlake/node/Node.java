@@ -31,6 +31,7 @@ import io.foldlake.s3.S3Files;
 import io.foldlake.s3.S3Location;
 import io.foldlake.security.NodeCredentials;
 import io.foldlake.security.TokenService;
+import io.foldlake.server.NodeHandover;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
@@ -56,6 +57,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +82,10 @@ public final class Node implements AutoCloseable {
   private Map<Path, DirectoryIdentity> identities = Map.of();
   private LocalDisk.WriteGuard coordinatorGuard = () -> {};
   private volatile @Nullable StoreIdentityCheck storeCheck;
+  private Supplier<CompletableFuture<?>> leadershipTransfer =
+      () -> CompletableFuture.completedFuture(null);
+  private @Nullable TableServer runningTableServer;
+  private Runnable handover = () -> {};
   private Runnable versionCheck = () -> {};
   private Runnable heapGovernorStart = () -> {};
   private volatile boolean isAloneInProcess;
@@ -127,6 +133,7 @@ public final class Node implements AutoCloseable {
                   config.replicaCount()));
       coordinatorGuard = server.getWriteGuard();
       hasRecovered = server::hasRecovered;
+      leadershipTransfer = server::transferLeadership;
       server.setLogLossListener(coordinator::forgetOpenCatalog);
       if (config.hasCoordinatorOverride()) {
         server.overrideRecovery();
@@ -182,7 +189,10 @@ public final class Node implements AutoCloseable {
                 scheduler,
                 transport,
                 startedMembership,
-                () -> hasCoordinatorRecovered.getAsBoolean() && isStoreConfirmed(),
+                () ->
+                    hasCoordinatorRecovered.getAsBoolean()
+                        && isStoreConfirmed()
+                        && !startedMembership.isStopping(),
                 statistics,
                 http));
     StorageNode storageNode = null;
@@ -222,6 +232,9 @@ public final class Node implements AutoCloseable {
       addComponent(new CatalogChecker(context));
       startTableRoles(context, statistics, monitoring, http);
     }
+    handover =
+        new NodeHandover(scheduler, startedMembership, leadershipTransfer, runningTableServer)
+            ::handOverWork;
     return startedMembership;
   }
 
@@ -267,6 +280,7 @@ public final class Node implements AutoCloseable {
                     context.scheduler(),
                     ROW_FILE_WRITE_TIMEOUT),
                 settings));
+    runningTableServer = tableServer;
     statistics.addCounters(tableServer::getCounters);
     heapGovernorStart =
         () -> {
@@ -406,6 +420,11 @@ public final class Node implements AutoCloseable {
 
   public ClusterView getView() {
     return membership.getView();
+  }
+
+  /** See {@link NodeHandover#handOverWork}. */
+  void handOverWork() {
+    handover.run();
   }
 
   /** Stops the node. Nothing is flushed, since whatever was acknowledged is already durable. */

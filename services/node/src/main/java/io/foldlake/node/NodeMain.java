@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one node until the process is terminated. There is no shutdown sequence: a stop is a crash,
- * which the cluster tolerates. The JVM should have the options of {@link JvmOptions}.
+ * Runs one node until the process is terminated. After SIGTERM or SIGINT it first hands over its
+ * work; any other stop is a crash, which the cluster tolerates. The JVM should have the options of
+ * {@link JvmOptions}.
  */
 public final class NodeMain {
   private static final Duration REGISTRATION_LOG_INTERVAL = Duration.ofSeconds(10);
@@ -88,6 +89,7 @@ public final class NodeMain {
           "Node id={} joined the cluster; every object is stored on replicas={} failure domains",
           config.nodeId(),
           node.getView().placement().replicaCount());
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> handOverWork(node, log), "handover"));
       if (config.getMemoryPlan().hasTableRole()) {
         WarmUp.tryWarmUp(config.dataDirectory(), config.roles().contains(NodeRole.GATEWAY));
         // New traffic starts minutes of compilation, which would take half of a single core.
@@ -110,8 +112,15 @@ public final class NodeMain {
       log.error(
           "The node exits, because a data directory was mounted or replaced after its start: {}. Start the node again",
           e.getMessage());
-      System.exit(1);
+      // Without a handover, during which the node would keep writing.
+      Runtime.getRuntime().halt(1);
     }
+  }
+
+  private static void handOverWork(Node node, Logger log) {
+    log.info("The node hands over its work before it stops");
+    node.handOverWork();
+    log.info("The node stops");
   }
 
   private static void lowerJvmThreads(String namePrefix, WorkClass workClass) {

@@ -95,6 +95,20 @@ public final class TableServer implements AutoCloseable {
     registry.getMemory().resizeCaches(fraction);
   }
 
+  /** Returns whether the node is a committer or an owner. */
+  boolean hasWorkerDuties() {
+    return (committers != null && committers.getActiveTableCount() > 0)
+        || (owner != null && owner.isOwner());
+  }
+
+  void refuseCommits() {
+    tableService.refuseCommits();
+  }
+
+  boolean hasCommits() {
+    return tableService.hasCommits();
+  }
+
   private void releaseIdleTables() {
     registry.getMetadata().releaseUnusedSlots();
     if (owner != null) {

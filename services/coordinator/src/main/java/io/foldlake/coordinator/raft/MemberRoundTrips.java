@@ -44,7 +44,7 @@ final class MemberRoundTrips {
 
   private void pingMember(String address, Member member) {
     long nowNanos = scheduler.getNanoTime();
- if (member.ping.isDone()) {
+    if (member.ping.isDone()) {
       member.pingNanos = nowNanos;
       member.ping =
           transport

@@ -129,6 +129,16 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     tables.remove(tableId);
   }
 
+  /** Refuses all later commits, so that their writers use another gateway. */
+  public void refuseCommits() {
+    openChannels.refuseCommits();
+  }
+
+  /** Returns whether a submitted commit waits for its outcome. */
+  public boolean hasCommits() {
+    return openChannels.hasCommits();
+  }
+
   @Override
   public void close() {
     tables.values().forEach(table -> table.getChannel().closeChannel());

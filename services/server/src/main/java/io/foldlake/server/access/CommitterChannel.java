@@ -66,6 +66,7 @@ final class CommitterChannel {
     final CommitterProtocol.OpenResponse opened;
     final Map<Long, SubmittedCommit> sentCommits = new LinkedHashMap<>();
     long sentBytes;
+    long sentCount;
     long submitCount;
     boolean isSubmitting;
     @Nullable RuntimeException failure;
@@ -73,6 +74,7 @@ final class CommitterChannel {
 
     // Only the task that handles the latest poll accesses these, without the monitor.
     long outcomeCount;
+    long maxTakenCount = Long.MAX_VALUE;
     long assignmentVersion = -1;
 
     Session(String nodeId, CommitterProtocol.OpenResponse opened) {
@@ -91,6 +93,13 @@ final class CommitterChannel {
   }
 
   void submitCommit(SubmittedCommit commit) {
+    if (openChannels.refusesCommits()) {
+      commit.failCommit(
+          new FoldlakeException(
+              ErrorCode.TEMPORARILY_REFUSED,
+              "gateway=" + context.getLocalNodeId() + " is stopping"));
+      return;
+    }
     synchronized (this) {
       unsentCommits.add(commit);
     }
@@ -182,10 +191,13 @@ final class CommitterChannel {
     }
   }
 
-  private synchronized boolean isInUse() {
+  /** Returns whether a commit waits for its outcome. */
+  synchronized boolean hasCommits() {
+    return !unsentCommits.isEmpty() || (session != null && !session.sentCommits.isEmpty());
+  }
 
-    return !unsentCommits.isEmpty()
-        || (session != null && !session.sentCommits.isEmpty())
+  private synchronized boolean isInUse() {
+    return hasCommits()
         || head.hasWaiters()
         || (!isClosed
             && scheduler.getNanoTime() - lastUseNanos < openChannels.getIdleTimeoutNanos());
@@ -267,16 +279,25 @@ final class CommitterChannel {
 
   private void endSession(Session current, @Nullable String reason) {
     List<SubmittedCommit> commits;
+    int unknownCount;
     synchronized (this) {
       session = null;
       commits = List.copyOf(current.sentCommits.values());
+      // The last ones can have been sent to a committer that had already stopped.
+      unknownCount = commits.size() - (int) Math.max(0, current.sentCount - current.maxTakenCount);
     }
     FoldlakeException failure =
         new FoldlakeException(
             ErrorCode.COMMIT_UNKNOWN,
             "table=%s: no outcome from committer=%s: %s"
                 .formatted(table.tableName(), current.nodeId, reason));
-    commits.forEach(commit -> commit.failCommit(failure));
+    var refusal =
+        new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED,
+            "table=%s: committer=%s has stopped".formatted(table.tableName(), current.nodeId));
+    for (int index = 0; index < commits.size(); index++) {
+      commits.get(index).failCommit(index < unknownCount ? failure : refusal);
+    }
     var _ =
         context.callNode(
             current.nodeId,
@@ -339,6 +360,9 @@ final class CommitterChannel {
     }
     head.observeHead(response.snapshotId(), response.manifestName());
     response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));
+    if (response.isClosed()) {
+      current.maxTakenCount = response.takenCommitCount();
+    }
     boolean isEmpty =
         response.outcomes().isEmpty()
             && response.snapshotId() <= request.snapshotId()
@@ -402,6 +426,7 @@ final class CommitterChannel {
         } else {
           descriptors.add(commit.descriptor());
           current.sentCommits.put(commit.descriptor().stageId(), commit);
+          current.sentCount++;
           current.sentBytes += commit.descriptor().sizeBytes();
         }
       }

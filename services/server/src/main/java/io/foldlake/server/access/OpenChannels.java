@@ -14,6 +14,7 @@ final class OpenChannels {
 
   private final Map<String, CommitterChannel> channels = new ConcurrentHashMap<>();
   private final long idleTimeoutNanos;
+  private volatile boolean refusesCommits;
 
   OpenChannels(Duration idleTimeout) {
     idleTimeoutNanos = idleTimeout.toNanos();
@@ -36,5 +37,17 @@ final class OpenChannels {
 
   void observeView(ClusterView view) {
     channels.values().forEach(channel -> channel.observeView(view));
+  }
+
+  void refuseCommits() {
+    refusesCommits = true;
+  }
+
+  boolean refusesCommits() {
+    return refusesCommits;
+  }
+
+  boolean hasCommits() {
+    return channels.values().stream().anyMatch(CommitterChannel::hasCommits);
   }
 }

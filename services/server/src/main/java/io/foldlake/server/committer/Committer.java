@@ -57,6 +57,8 @@ final class Committer {
   private final Executor roundExecutor;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean isSettled;
+  private volatile boolean isHandoverRequested;
+  private volatile boolean hasHandedOver;
   private volatile List<String> suggestedOwners = List.of();
   private boolean areOwnersChosen;
   private long lastIterationNanos;
@@ -163,6 +165,17 @@ final class Committer {
     term.wakeCommitter();
   }
 
+  /** Stops the committer once its rounds and its large commits have ended. */
+  void requestHandover() {
+    isHandoverRequested = true;
+    term.wakeCommitter();
+  }
+
+  /** Returns whether the committer has stopped on request, with no head update in flight. */
+  boolean hasHandedOver() {
+    return hasHandedOver;
+  }
+
   void stopCommitter() {
     term.requestStop();
   }
@@ -188,6 +201,12 @@ final class Committer {
   private void runStep(LongSupplier step) {
     boolean hasSuccessor = false;
     try {
+      if (isHandoverRequested
+          && !term.isStopping()
+          && pipeline.getLargeCommits().getCommits().isEmpty()) {
+        hasHandedOver = true;
+        term.requestStop();
+      }
       long waitNanos = term.isStopping() ? 0 : step.getAsLong();
       if (!term.isStopping()) {
         scheduleIteration(Math.min(waitNanos, MAX_WAIT_NANOS));
@@ -412,6 +431,7 @@ final class Committer {
   private boolean canOverlap() {
     return pipeline.getRoundCount() > 0
         && pipeline.canOverlap()
+        && !isHandoverRequested
         && !term.isStopping()
         && !schedulers.rounds().hasWaitingTasks()
         && !table.snapshotLog().hasWaitingRounds();

@@ -20,15 +20,20 @@ public final class CommitterChoice {
         : findPreferredNode(view, tableId);
   }
 
-  /** Returns whether {@code nodeId} may begin a term. It also replaces a draining committer. */
+  /** Returns whether {@code nodeId} may begin a term. */
   static boolean shouldCommit(
       ClusterView view, String tableId, @Nullable String committerNodeId, String nodeId) {
     if (nodeId.equals(committerNodeId)) {
       return true;
     }
-    NodeInfo committer = findLiveWorker(view, committerNodeId);
-    return (committer == null || committer.isDraining())
+    return findLiveWorker(view, committerNodeId) == null
         && nodeId.equals(findPreferredNode(view, tableId));
+  }
+
+  /** Returns whether {@code nodeId} is draining, and another worker can take its table. */
+  static boolean shouldHandOver(ClusterView view, String tableId, String nodeId) {
+    NodeInfo node = view.nodes().get(nodeId);
+    return node != null && node.isDraining() && findPreferredNode(view, tableId) != null;
   }
 
   private static @Nullable NodeInfo findLiveWorker(ClusterView view, @Nullable String nodeId) {

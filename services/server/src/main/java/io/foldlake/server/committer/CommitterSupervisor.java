@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts and stops the committers of a worker. One starts when a request needs it, when the table's
- * committer has failed or is draining, or when the maintenance of an idle table is due. It stops
- * when the table has no user and no work. Two workers may try to start at once; the coordinator's
- * term decides. Thread-safe.
+ * committer has failed, or when the maintenance of an idle table is due. It stops when the table
+ * has no user and no work, or its node is draining. Two workers may try to start at once; the
+ * coordinator's term decides. Thread-safe.
  */
 final class CommitterSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterSupervisor.class);
@@ -85,7 +85,9 @@ final class CommitterSupervisor implements AutoCloseable {
     return table;
   }
 
-  /** Stops the committers whose term has ended, or whose table was dropped. */
+  /**
+   * Stops the committers whose term has ended, whose table was dropped, or whose node is draining.
+   */
   void stopDeposedCommitters() {
     activeTables.forEach((tableId, table) -> {
       // A committer starts only for a table in the view, so the view is read after the committer.
@@ -93,6 +95,10 @@ final class CommitterSupervisor implements AutoCloseable {
       TableAssignment assignment = context.membership().getView().tables().get(tableId);
       if (committer != null && (assignment == null || assignment.term() > committer.getTerm())) {
         committer.stopCommitter();
+      } else if (committer != null
+          && CommitterChoice.shouldHandOver(
+              context.membership().getView(), tableId, context.getLocalNodeId())) {
+        committer.requestHandover();
       }
     });
   }
@@ -213,6 +219,13 @@ final class CommitterSupervisor implements AutoCloseable {
         counters.addCount("suspended_tables", 1);
         counters.getRounds().releaseTable(tableId);
         restartDelay = Duration.ZERO;
+      } else if (committer.hasHandedOver()) {
+        // The table is due at once, so its preferred worker begins the next term.
+        context
+            .coordinator()
+            .suspendTable(
+                tableId, committer.getTerm(), context.membership().getClusterTimeMillis());
+        counters.getRounds().releaseTable(tableId);
       }
     } catch (FoldlakeException e) {
       LOG.info("cannot end a term of tableId={}: {}", tableId, e.getMessage());

@@ -30,6 +30,7 @@ final class GatewaySession {
   private final List<Long> deliveredStageIds = new ArrayList<>();
   private long firstOutcomeNumber;
   private long nextSubmitNumber;
+  private long takenCommitCount;
   private long lastPollNanos;
   private volatile int readerCount;
   private boolean isClosed;
@@ -69,6 +70,7 @@ final class GatewaySession {
         return new CommitterProtocol.SubmitResponse(0);
       }
       nextSubmitNumber++;
+      takenCommitCount += request.commits().size();
       for (CommitterProtocol.CommitDescriptor descriptor : request.commits()) {
         CommitterProtocol.CommitOrigin origin = descriptor.origin();
         var commit =
@@ -157,7 +159,8 @@ final class GatewaySession {
         head.assignmentVersion(),
         head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
         head.assignmentVersion() == request.assignmentVersion() ? RoutingHints.NONE : head.hints(),
-        isClosed);
+        isClosed,
+        takenCommitCount);
   }
 
   synchronized long getLastPollNanos() {

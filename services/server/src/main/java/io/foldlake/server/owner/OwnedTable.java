@@ -2,6 +2,7 @@ package io.foldlake.server.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.cluster.TableAssignment;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
@@ -113,6 +114,17 @@ final class OwnedTable {
     } finally {
       planningLock.unlock();
     }
+  }
+
+  /** Returns whether the table's current committer has assigned buckets to this node. */
+  boolean hasBuckets() {
+    OwnerProtocol.AssignRequest request = latestRequest;
+    TableAssignment assignment = context.membership().getView().tables().get(table.tableId());
+    return request != null
+        && request.buckets().buckets().length > 0
+        && assignment != null
+        && assignment.committerNodeId() != null
+        && assignment.term() <= request.term();
   }
 
   private boolean isNewerRequest(OwnerProtocol.AssignRequest request) {

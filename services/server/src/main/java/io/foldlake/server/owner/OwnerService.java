@@ -147,6 +147,12 @@ public final class OwnerService {
     return cached != null ? CompletableFuture.completedFuture(cached) : lookUpRowsInTurn(request);
   }
 
+  /** Returns whether a prepare runs, or a current committer has assigned buckets to this node. */
+  public boolean isOwner() {
+    return !runningRequestIds.isEmpty()
+        || ownedTables.values().stream().anyMatch(OwnedTable::hasBuckets);
+  }
+
   /** Forgets the tables that no committer has assigned within {@code timeout}. */
   public void releaseIdleTables(Duration timeout) {
     ownedTables.forEach((tableId, table) -> {

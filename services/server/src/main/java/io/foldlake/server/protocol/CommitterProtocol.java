@@ -252,6 +252,8 @@ public final class CommitterProtocol {
    * @param bucketOwners node ids by bucket; empty if the gateway has {@code assignmentVersion}
    * @param hints sent with {@code bucketOwners}
    * @param isClosed whether the committer has stopped and no outcome follows
+   * @param takenCommitCount the commits that the session has received. Once it is closed, it
+   *     refuses all later ones
    * @param versions of the head, if it is after the request's {@code versionsSnapshotId}
    */
   public record PollResponse(
@@ -263,7 +265,8 @@ public final class CommitterProtocol {
       long assignmentVersion,
       List<String> bucketOwners,
       RoutingHints hints,
-      boolean isClosed) {}
+      boolean isClosed,
+      long takenCommitCount) {}
 
   /** What a gateway needs of a published snapshot to stream it without reading its manifest. */
   public record PublishedChanges(

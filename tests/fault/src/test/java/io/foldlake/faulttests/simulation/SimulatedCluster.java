@@ -251,6 +251,13 @@ final class SimulatedCluster {
   }
 
   private void reviewLeader() {
+    for (SimulatedNode node : coordinatorNodes) {
+      if (node.getAddress().equals(logGroup.findLeaderAddress()) && !node.equals(leader)) {
+        // The leadership was transferred.
+        leader = node;
+        leaderProcess = node.getProcess();
+      }
+    }
     boolean hasSteppedDown = !logGroup.hasLeader();
     if (leader == null
         || hasSteppedDown

@@ -14,6 +14,7 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SpannedDisk;
+import io.foldlake.server.NodeHandover;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
@@ -31,6 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A machine that runs the real storage, worker and gateway-side code, and the coordinator service
@@ -47,6 +50,7 @@ final class SimulatedNode {
   private boolean isCoordinatorRunning;
   private StorageNode storage;
   private TableServer server;
+  private NodeHandover handover;
   private ObjectStore store;
   private ServerContext context;
   private boolean isDestroyed;
@@ -203,9 +207,11 @@ final class SimulatedNode {
   private void runNode(SimulatedProcess started, Transport transport) {
     List<NodeRole> roles =
         new ArrayList<>(List.of(NodeRole.STORAGE, NodeRole.WORKER, NodeRole.GATEWAY));
+    Supplier<CompletableFuture<?>> leadershipTransfer =
+        () -> CompletableFuture.completedFuture(null);
     if (cluster.listCoordinatorAddresses().contains(getAddress())) {
       roles.addFirst(NodeRole.COORDINATOR);
-      var _ =
+      var service =
           new CoordinatorService(
               transport,
               started,
@@ -213,6 +219,7 @@ final class SimulatedNode {
               SimulatedCluster.REPLICA_COUNT,
               cluster.getLogGroup().addMember(getAddress()),
               true);
+      leadershipTransfer = service::transferLeadership;
       isCoordinatorRunning = true;
     }
     CoordinatorClient coordinator =
@@ -246,6 +253,13 @@ final class SimulatedNode {
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
     cluster.addServer(server);
+    handover = new NodeHandover(started, membership, leadershipTransfer, server);
+  }
+
+  /** Stops the process as SIGTERM does, and starts it again after {@code downtime}. */
+  void stopNode(Duration downtime) {
+    CompletableFuture.runAsync(handover::handOverWork, process::execute).join();
+    crashNode(false, downtime);
   }
 
   /** Kills the process, if it runs, and starts it again after {@code downtime}. */
