@@ -131,6 +131,7 @@ final class DataDirectories implements AutoCloseable {
         identity.writeIdentity(directories.get(index));
         identities.put(directories.get(index), identity);
       }
+      DirectoryIdentity.writeReserve(directories.get(index));
     }
     return identities;
   }

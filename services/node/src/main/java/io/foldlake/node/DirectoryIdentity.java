@@ -1,9 +1,11 @@
 package io.foldlake.node;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int directoryCount) {
   static final String FILE_NAME = "identity.properties";
+
+  /**
+   * Becomes the next identity, so that a full disk can get one. The rest of its blocks then take
+   * the records that the file service keeps of an added directory.
+   */
+  static final String RESERVE_FILE_NAME = "identity.reserve";
+
+  private static final int RESERVE_BYTES = 256 << 10;
   private static final String SET_ID_PATTERN = "[0-9a-f-]{36}";
 
   /**
@@ -97,6 +107,24 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
             + "\ncount="
             + directoryCount
             + "\n";
-    new LocalDisk(directory).replaceFile(FILE_NAME, StandardCharsets.ISO_8859_1.encode(content));
+    var disk = new LocalDisk(directory);
+    ByteBuffer bytes = StandardCharsets.ISO_8859_1.encode(content);
+    try (Disk.OutputFile file = disk.overwriteFile(RESERVE_FILE_NAME, bytes.remaining())) {
+      file.write(bytes);
+      file.sync();
+    }
+    disk.rename(RESERVE_FILE_NAME, FILE_NAME);
+    disk.syncDirectory("");
+  }
+
+  /** Restores the reserve file, unless this start may need the space itself. */
+  static void writeReserve(Path directory) throws IOException {
+    var disk = new LocalDisk(directory);
+    if (disk.findFileSizeBytes(RESERVE_FILE_NAME) < RESERVE_BYTES
+        && disk.getFreeBytes() > 4L * RESERVE_BYTES) {
+      try (Disk.OutputFile file = disk.createFile(RESERVE_FILE_NAME)) {
+        file.write(ByteBuffer.allocate(RESERVE_BYTES));
+      }
+    }
   }
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoriesTest {
   @TempDir Path directory;
@@ -90,13 +89,17 @@ class DataDirectoriesTest {
   }
 
   @Test
-  @ExpectedToFail("An added directory needs free space in the existing ones")
   void addsADirectoryWhileTheFirstHasNoFreeByte() throws IOException {
     openDirectories("a", "n0").close();
     // The write of the identity's temporary file fails with ENOSPC.
     Files.createSymbolicLink(Path.of(getIdentityFile("a") + ".tmp"), Path.of("/dev/full"));
+    Path reserve = getIdentityFile("a").resolveSibling(DirectoryIdentity.RESERVE_FILE_NAME);
+    assertThat(Files.size(reserve)).isGreaterThan(64 << 10);
+    Object reserveInode = Files.getAttribute(reserve, "unix:ino");
     openDirectories("a b", "n0").close();
     assertThat(getIdentityFile("b")).content().contains("count=2");
+    assertThat(getIdentityFile("a")).content().endsWith("count=2\n");
+    assertThat(Files.getAttribute(getIdentityFile("a"), "unix:ino")).isEqualTo(reserveInode);
   }
 
   @Test
