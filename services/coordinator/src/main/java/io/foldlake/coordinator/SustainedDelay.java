@@ -7,16 +7,16 @@ import java.util.Arrays;
  * The median of the last three samples of a delay, so that one pause or retransmission does not
  * count. Thread-safe.
  */
-public final class SustainedDelay {
+final class SustainedDelay {
   private final long[] sampleNanos = new long[3];
   private int nextIndex;
 
-  public synchronized void addSample(long nanos) {
+  synchronized void addSample(long nanos) {
     sampleNanos[nextIndex] = nanos;
     nextIndex = (nextIndex + 1) % sampleNanos.length;
   }
 
-  public synchronized Duration getDelay() {
+  synchronized Duration getDelay() {
     long[] sortedNanos = sampleNanos.clone();
     Arrays.sort(sortedNanos);
     return Duration.ofNanos(sortedNanos[1]);

@@ -12,7 +12,7 @@ import org.apache.ratis.util.TimeDuration;
  */
 final class ElectionTimeout {
   static final int MIN_MILLIS = 300;
-  private static final int MAX_MILLIS = 3000;
+  private static final int MAX_MILLIS = 2000;
 
   /** A follower gets one append for each round trip, and a heartbeat after half the timeout. */
   private static final int ROUND_TRIP_COUNT = 3;

@@ -108,8 +108,8 @@ final class MemberRecovery {
       RatisServer server = storage.findServer();
       if (server != null) {
         server.sampleProgress();
-        roundTrips.pingMembers(List.copyOf(server.getConfiguration().listAllMembers()));
-        server.followRoundTrip(roundTrips.getQuorumRoundTrip());
+        server.followRoundTrip(
+            roundTrips.measureQuorumRoundTrip(server.getConfiguration().listAllMembers()));
       }
     }
   }
