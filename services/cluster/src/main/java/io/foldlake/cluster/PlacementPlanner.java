@@ -66,7 +66,7 @@ public final class PlacementPlanner {
       }
     });
     PlacementMap map = view.placement();
-    List<Member> members = selectMembers(view, nanoTime);
+    List<Member> members = selectMembers(view, statuses, nanoTime);
     if (members.size() < map.replicaCount()
         || members.equals(map.getCurrentGeneration().members())) {
       pendingMembers = List.of();
@@ -112,7 +112,8 @@ public final class PlacementPlanner {
     return node != null && node.roles().contains(NodeRole.STORAGE);
   }
 
-  private List<Member> selectMembers(ClusterView view, long nanoTime) {
+  private List<Member> selectMembers(
+      ClusterView view, Map<String, StorageStatus> statuses, long nanoTime) {
     List<Member> currentMembers = view.placement().getCurrentGeneration().members();
     Set<String> currentIds =
         currentMembers.stream().map(Member::nodeId).collect(Collectors.toSet());
@@ -120,11 +121,14 @@ public final class PlacementPlanner {
     for (NodeInfo node : view.nodes().values()) {
       String nodeId = node.nodeId();
       Long failedNanos = failedSinceNanos.get(nodeId);
+      StorageStatus status = statuses.get(nodeId);
       boolean isAvailable =
           currentIds.contains(nodeId)
               ? !isLost(view, nodeId, nanoTime)
                   && (failedNanos == null || nanoTime - failedNanos < removalDelayNanos)
-              : view.isAlive(nodeId) && failedNanos == null;
+              : view.isAlive(nodeId)
+                  && failedNanos == null
+                  && (status == null || !status.lacksClusterRecord() || currentIds.isEmpty());
       if (isAvailable && !node.isDraining() && node.roles().contains(NodeRole.STORAGE)) {
         selected.put(nodeId, new Member(nodeId, node.failureDomain()));
       }

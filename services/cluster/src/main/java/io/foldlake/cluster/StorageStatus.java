@@ -16,6 +16,7 @@ package io.foldlake.cluster;
  *     disk. {@code objectCount} is an estimate, and does not show that
  * @param hasFailedDisk whether the latest probe of a volume failed or is stalled
  * @param lossVersion changes whenever copies can have been lost: at a start, and on damage
+ * @param lacksClusterRecord whether a catalog check would take the node for an emptied one
  */
 public record StorageStatus(
     long capacityBytes,
@@ -30,4 +31,5 @@ public record StorageStatus(
     long growthBytesPerSecond,
     boolean isDrained,
     boolean hasFailedDisk,
-    long lossVersion) {}
+    long lossVersion,
+    boolean lacksClusterRecord) {}

@@ -159,6 +159,18 @@ class PlacementPlannerTest {
     assertThat(map.generations()).hasSize(2);
   }
 
+  @Test
+  void addsANodeOnlyOnceItHasRecordedTheCluster() {
+    startCluster("a", "b", "c");
+    registerNodes("d");
+    statuses.put("d", new StorageStatus(0, 0, 0, 0, 0, 0, 0, false, 0, 0, false, false, 0, true));
+    advanceTime(20_000);
+    assertThat(listMemberIds()).containsExactly("a", "b", "c");
+    reportRepaired("d");
+    advanceTime(2000);
+    assertThat(listMemberIds()).containsExactly("a", "b", "c", "d");
+  }
+
   private void startThreeFailureDomains() {
     for (String nodeId : List.of("a1", "a2", "b1", "b2", "c1", "c2")) {
       registerNode(nodeId, nodeId.substring(0, 1), false);
@@ -199,7 +211,8 @@ class PlacementPlannerTest {
               0,
               false,
               false,
-              0));
+              0,
+              false));
     }
     advanceTime(STEP_MILLIS);
   }

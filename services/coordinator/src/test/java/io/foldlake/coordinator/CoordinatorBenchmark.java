@@ -113,7 +113,8 @@ public final class CoordinatorBenchmark implements AutoCloseable {
                 false));
     membership.setStorageStatus(
         new StorageStatus(
-            1L << 41, 1L << 32, 1L << 40, 1L << 30, 1_000, 0, 0, false, 0, 0, false, false, 0));
+            1L << 41, 1L << 32, 1L << 40, 1L << 30, 1_000, 0, 0, false, 0, 0, false, false, 0,
+            false));
     return membership;
   }
 

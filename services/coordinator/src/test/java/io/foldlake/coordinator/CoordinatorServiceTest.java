@@ -352,7 +352,8 @@ class CoordinatorServiceTest {
   void placesDrainsAndRemovesStorageNodes() {
     ClusterMembership node = startNode("n0", NodeRole.STORAGE);
     StorageStatus status =
-        new StorageStatus(1L << 41, 1L << 32, 1L << 40, 1, 2, 0, 0, false, 0, 0, false, false, 0);
+        new StorageStatus(
+            1L << 41, 1L << 32, 1L << 40, 1, 2, 0, 0, false, 0, 0, false, false, 0, false);
     node.setStorageStatus(status);
     waitUntil("n0 is placed", () -> node.getView().placement().containsNode("n0"));
     waitUntil(

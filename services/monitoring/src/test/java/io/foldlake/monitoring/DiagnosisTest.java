@@ -50,7 +50,20 @@ class DiagnosisTest {
         isAlive,
         isDraining,
         new StorageStatus(
-            1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0, objectCount == 0, false, 0),
+            1000,
+            40,
+            freeBytes,
+            0,
+            objectCount,
+            0,
+            0,
+            false,
+            0,
+            0,
+            objectCount == 0,
+            false,
+            0,
+            false),
         null,
         index < 3 ? MemberState.ACTIVE : null);
   }
@@ -121,7 +134,8 @@ class DiagnosisTest {
 
   @Test
   void estimatesWhenAFillingDiskReachesItsReserve() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4, false, false, 0);
+    var storage =
+        new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4, false, false, 0, false);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(), "rack", true, false, storage, null, null));
@@ -226,7 +240,7 @@ class DiagnosisTest {
 
   @Test
   void countOfZeroIsNotTrustedUntilEveryNodeHasCounted() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0, false, false, 0);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0, false, false, 0, false);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage, null, null));
@@ -336,7 +350,7 @@ class DiagnosisTest {
 
   @Test
   void objectCountOfZeroDoesNotEndADrain() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 0, 0, false, false, 0);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 0, 0, false, false, 0, false);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, true, storage, null, null));

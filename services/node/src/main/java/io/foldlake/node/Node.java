@@ -198,7 +198,9 @@ public final class Node implements AutoCloseable {
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
       List<Disk> roots = openRoots("storage", statistics);
-      PlacementHistory.startRecording(scheduler, transport, startedMembership, coordinator, roots);
+      CompletableFuture<?> clusterRecord =
+          PlacementHistory.startRecording(
+              scheduler, transport, startedMembership, coordinator, roots);
       storageNode =
           addComponent(
               new StorageNode(
@@ -207,6 +209,7 @@ public final class Node implements AutoCloseable {
                   startedMembership,
                   SpannedDisk.spanRoots(roots),
                   new ChangelogProjector()));
+      storageNode.joinAfter(clusterRecord);
       storageNode.start(new OrphanCollectionClient(transport, startedMembership)::collectOrphans);
       if (!config.getMemoryPlan().hasTableRole() && !hasRole(NodeRole.COORDINATOR)) {
         HeapTrimmer.scheduleTrimming(scheduler);

@@ -65,19 +65,24 @@ public final class PlacementHistory {
     entries = storedEntries;
   }
 
-  /** Also starts {@link ServedClusters}, and so must precede the storage node of {@code roots}. */
-  public static void startRecording(
+  /**
+   * Returns the result of {@link ServedClusters#startRecording}, and so must precede the storage
+   * node of {@code roots}.
+   */
+  public static CompletableFuture<?> startRecording(
       Scheduler scheduler,
       Transport transport,
       Membership membership,
       Coordinator coordinator,
       List<Disk> roots) {
     var history = new PlacementHistory(scheduler, membership, coordinator, roots.getFirst());
-    ServedClusters.startRecording(scheduler, transport, roots, history::getConfirmedClusterId);
+    CompletableFuture<?> record =
+        ServedClusters.startRecording(scheduler, transport, roots, history::getConfirmedClusterId);
     transport.registerAsync(
         GET_ENTRIES, _ -> CompletableFuture.completedFuture(new Entries(history.entries)));
     membership.addViewListener(_ -> history.requestUpdate());
     history.requestUpdate();
+    return record;
   }
 
   /** An emptied node must count as such for as long as a catalog check depends on it. */

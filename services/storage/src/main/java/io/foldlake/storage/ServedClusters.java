@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +52,10 @@ public final class ServedClusters {
 
   /**
    * Must precede the {@link StorageNode} of {@code roots}, the first of which has the record.
-   * {@code getClusterId} can block, and throws while the cluster's catalog is unconfirmed.
+   * {@code getClusterId} can block, and throws while the cluster's catalog is unconfirmed. The
+   * result completes once the record is durable.
    */
-  public static void startRecording(
+  public static CompletableFuture<?> startRecording(
       Scheduler scheduler, Transport transport, List<Disk> roots, Supplier<String> getClusterId) {
     Disk disk = roots.getFirst();
     try {
@@ -83,9 +85,16 @@ public final class ServedClusters {
           _ ->
               new Report(
                   clusterIds == null ? null : List.copyOf(clusterIds), listTornNames(roots)));
-      if (clusterIds != null) {
-        scheduler.execute(() -> recordCluster(scheduler, disk, getClusterId, clusterIds));
+      if (clusterIds == null) {
+        return CompletableFuture.completedFuture(null);
       }
+      return CompletableFuture.runAsync(
+          () -> {
+            while (!tryRecordCluster(disk, getClusterId, clusterIds)) {
+              scheduler.sleep(RETRY_INTERVAL);
+            }
+          },
+          scheduler::execute);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open storage/" + DIRECTORY + ": " + e, e);
     }
@@ -146,17 +155,17 @@ public final class ServedClusters {
     return index == 0 || firstRoot.list(ROOT_DIRECTORY).contains("" + index);
   }
 
-  private static void recordCluster(
-      Scheduler scheduler, Disk disk, Supplier<String> getClusterId, Set<String> clusterIds) {
+  private static boolean tryRecordCluster(
+      Disk disk, Supplier<String> getClusterId, Set<String> clusterIds) {
     try {
       String clusterId = getClusterId.get();
       clusterIds.add(clusterId);
       disk.createFile(DIRECTORY + "/" + clusterId).close();
       disk.syncDirectory(DIRECTORY);
+      return true;
     } catch (IOException | FoldlakeException e) {
       LOG.debug("Cannot record the cluster id", e);
-      scheduler.schedule(
-          RETRY_INTERVAL, () -> recordCluster(scheduler, disk, getClusterId, clusterIds));
+      return false;
     }
   }
 }

@@ -69,6 +69,8 @@ public final class StorageNode implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile CompletableFuture<Void> reclaimRequest = new CompletableFuture<>();
 
+  private volatile CompletableFuture<?> clusterRecord = CompletableFuture.completedFuture(null);
+
   private interface DiskHandler<Q, R> {
     R handleRequest(Q request) throws IOException;
   }
@@ -124,6 +126,12 @@ public final class StorageNode implements AutoCloseable {
         });
   }
 
+  /** Keeps the node from joining the placement map before {@link ServedClusters} has a record. */
+  public void joinAfter(CompletableFuture<?> record) {
+    clusterRecord = record;
+    var _ = record.thenRunAsync(this::reportStatus, scheduler::execute);
+  }
+
   /** Starts repair, scrubbing and status reports. Does not block. */
   public void start(OrphanCollector collector) {
     membership.addNodeListener(repairLoop::wakeTask);
@@ -163,7 +171,8 @@ public final class StorageNode implements AutoCloseable {
         growth.recordFreeBytes(scheduler.getNanoTime(), totals.freeBytes()),
         isDrained(),
         diskProbe.hasFailed(),
-        lossVersion.get());
+        lossVersion.get(),
+        !clusterRecord.isDone());
   }
 
   private boolean isDrained() {

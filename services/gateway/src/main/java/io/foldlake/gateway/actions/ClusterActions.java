@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The actions on the cluster and its nodes. Each returns a value that serializes to JSON. */
 public final class ClusterActions {
   private static final StorageStatus NO_STORAGE =
-      new StorageStatus(0, 0, 0, 0, 0, 0, 0, false, 0, 0, false, false, 0);
+      new StorageStatus(0, 0, 0, 0, 0, 0, 0, false, 0, 0, false, false, 0, false);
 
   private final GatewayContext context;
 

@@ -229,10 +229,12 @@ final class SimulatedNode {
             coordinator,
             new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, failureDomain, false));
     List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
-    PlacementHistory.startRecording(started, transport, membership, coordinator, roots);
+    CompletableFuture<?> clusterRecord =
+        PlacementHistory.startRecording(started, transport, membership, coordinator, roots);
     storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
+    storage.joinAfter(clusterRecord);
     storage.start(new OrphanCollectionClient(transport, membership)::collectOrphans);
     store = new ReplicatedObjectStore(started, transport, membership, storage);
     context = new ServerContext(started, transport, membership, coordinator, store);
