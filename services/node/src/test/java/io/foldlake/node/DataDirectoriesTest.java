@@ -85,7 +85,8 @@ class DataDirectoriesTest {
     disk.createDirectories("damaged");
     Files.delete(getIdentityFile("a"));
     disk.createDirectories("missing");
-    assertThat(disk.list("")).containsExactly("damaged", "intact", "missing");
+    assertThat(disk.list(""))
+        .containsExactly("damaged", DirectoryIdentity.RESERVE_FILE_NAME, "intact", "missing");
   }
 
   @Test

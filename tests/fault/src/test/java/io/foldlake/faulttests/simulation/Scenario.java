@@ -217,6 +217,10 @@ final class Scenario {
       cluster.getClient().sleep(Duration.ofMillis(10));
     }
     String nodeId = readState().committerNodeId();
+    if (nodeId == null) {
+      // A draining committer has just released the table.
+      return findCommitter();
+    }
     return cluster.getNodes().stream()
         .filter(node -> node.getNodeId().equals(nodeId))
         .findFirst()
