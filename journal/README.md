@@ -77,6 +77,8 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 
 - [Coordinator requests: transport, reads, heartbeats](coordinator-requests.md)
 - [Cluster time](cluster-time.md)
+- [Timeouts that follow the network](measured-timeouts.md)
+- [A planned stop](planned-stop.md)
 - [Syncing what Ratis does not](raft-directory-syncs.md)
 - [Coordinator recovery: old and empty disks](coordinator-recovery.md)
 - [Coordinators that come back old, and changes that a recovery lost](catalog-check.md)

@@ -1,4 +1,4 @@
-# A directory cannot be added while a disk has no free byte (open)
+# A directory could not be added while a disk had no free byte
 
 An independent test of the core filled a node's disk with another file, and restarted the node with a second `--data-dir`. It exited with
 `No space left on device`. Commit d310476 does the same. Nothing is lost, and the node starts with its former list.
@@ -9,4 +9,7 @@ An independent test of the core filled a node's disk with another file, and rest
 the directory `roots/1` still needs a block. Starting without that record is unsafe, since a recovery would take an emptied second disk for a new one, and
 miss its loss. The reserve file cannot always supply the space: a node that holds little has none.
 
-**Test:** `DataDirectoriesTest.addsADirectoryWhileTheFirstHasNoFreeByte` is expected to fail.
+**Fix.** Every directory keeps `identity.reserve`, of 256 KiB. The next identity overwrites and truncates it, and replaces the old one by a rename, so it needs no new block
+and frees some for `roots/1`. On a full tmpfs the node now starts. Ext4 was not tried. A directory that was already full before this build has no reserve.
+
+**Test:** `DataDirectoriesTest.addsADirectoryWhileTheFirstHasNoFreeByte`.

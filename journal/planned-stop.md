@@ -1,0 +1,21 @@
+# A planned stop
+
+## Problem
+
+`SIGTERM` was a crash. Commits waited for an election and for the suspicion timeout, buckets moved to cold owners, and commits in flight got `COMMIT_UNKNOWN`.
+
+## Design
+
+| Part | Choice | Rejected |
+|---|---|---|
+| Announcement | A flag in the heartbeat. Each node marks a stopping one as draining in its own view, so owners, committers and writers move by the rules of a drain | The stored drain flag, which moves all copies and outlives the restart |
+| Leadership | Ratis's transfer. The successor's requests for votes pass the recovery gates as in any election, so the earlier reason for disabling it did not hold | Stepping down, which waits for an election timeout |
+| Committer | It ends its rounds and makes the table idle and due | A successor that raises the term at once, as in the former drain. That discards a round, and leaves its commits unknown |
+| Late submissions | A closed session says how many commits it took, so the gateway refuses the others | The simulation showed `COMMIT_UNKNOWN` for a commit that crossed the closing answer |
+| Gateway | It refuses new commits, and waits for the outcomes of the others | |
+
+A request that arrives as the process exits still gets no answer. Streams, scans and queries are not moved; clients resume them as after a crash.
+
+## Measurements
+
+`PlannedStopScenarioTest` asserts a longest commit gap under 500 ms in a simulated rolling restart and drain.
