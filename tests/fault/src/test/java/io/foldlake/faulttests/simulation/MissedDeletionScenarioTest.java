@@ -6,6 +6,7 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -40,9 +41,11 @@ class MissedDeletionScenarioTest {
 
   /** Returns the node that then has the most objects. */
   private static SimulatedNode writeSnapshots(Scenario scenario, String tableId) {
-    for (int index = 0; index < 12; index++) {
+    for (int index = 0; index < 30; index++) {
       scenario.commitRows(putRange(0, 8, "v" + index));
     }
+    scenario.runTableTask(TableHandle::compactTable);
+    scenario.readChanges();
     return Collections.max(
         listPeers(scenario, scenario.findCommitter()),
         Comparator.comparingInt(node -> node.hashDurableObjects(tableId).size()));
