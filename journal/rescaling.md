@@ -28,7 +28,8 @@ The switch reads and writes no data, so it costs what an alteration costs. Commi
 in the snapshot, so there is no job state and nothing to recover. The same function splits the base of a conditional commit in memory.
 
 A restore first did the same with its target, and so read each old file once for every current bucket: with 1 million rows, 6.4 to 6.9 s after a rescale from 2 to 256 buckets,
-against 1.0 to 1.2 s in a table created with 256. It now scans the buckets that each snapshot has, and finds the other one's rows by key.
+against 1.0 to 1.2 s in a table created with 256. It now scans the buckets that each snapshot has, and finds the other one's rows by key:
+1.5 to 2.5 s, against 1.7 to 3.6 s for the table created with 256 in the same later run.
 
 A jump by a factor k would make scans read each file k times until it is rewritten, and multiply the slices in a checkpoint by k. So the count doubles, and waits for the
 rewrite each time. That writes the table log2(k) times.
@@ -38,6 +39,20 @@ rewrite each time. That writes the table log2(k) times.
 A half's row count is unknown at the switch, but `describe_table`, Iceberg and the planner need exact figures. An estimate that is never corrected would break
 `isFullyMerged`, which compares the count with the stored rows. A correction by one half would make the total wrong until the other follows, on another owner.
 So `liveRowCount` stays the number of unmarked rows, foreign ones included, and becomes exact by itself. A signed adjustment keeps the table's total exact at all times.
+
+## Measurement
+
+Three nodes of 2 GiB and the Python client shared four cores of a busy machine. The table had 6 million rows of nine 8-byte columns (407 MB of data files) in 2 buckets.
+One writer committed 500 random keys, with pauses of 100 ms. One run, with 8 s before each doubling:
+
+| Buckets | Duration | Commit median | Longest commit | Longest in the 8 s before |
+|---|---|---|---|---|
+| 2 to 4 | 4.8 s | 74 ms | 312 ms | 52 ms |
+| 4 to 8 | 3.4 s | 76 ms | 177 ms | 61 ms |
+| 8 to 16 | 3.3 s | 84 ms | 185 ms | 58 ms |
+| 16 to 32 | 2.8 s | 49 ms | 170 ms | 58 ms |
+
+Not measured: a table larger than memory, a saturated cluster, and many machines. The halves' files get new placement keys, so most buckets change their owner after a doubling.
 
 ## Defects that reading the code found
 
