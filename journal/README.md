@@ -31,6 +31,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [The engine's CPU, a second pass](engine-cpu.md)
 - [The engine's remaining CPU and bytes](engine-costs.md)
 - [Unflushed files: a deferred flush](unflushed-files.md)
+- [Dictionary codes from the sort to the encoders](dictionary-codes.md)
 - [Merge policy](merge-policy.md)
 - [Manifests, the snapshot index and writer histories](manifests.md)
 - [The cost of retained snapshots](history-cost.md)

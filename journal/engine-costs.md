@@ -67,7 +67,7 @@ The target leaves merges 56 bytes, less than one rewrite of a row. **Merging lat
 
 ## Not built
 
-The estimates are from the profile. Together they give about 1.3 times, which is short of the target.
+The first two were [built later](dictionary-codes.md). The estimates are from the profile. Together they give about 1.3 times, which is short of the target.
 
 | Option | Estimated share of Node |
 |---|---|

@@ -1,9 +1,12 @@
 package io.foldlake.changelog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.DictionaryEncoder;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +34,12 @@ public final class ChangeColumns {
   /** The two characters of each kind, indexed by the constants of {@link ChangelogWriter}. */
   private static final byte[] KIND_NAMES = "+I-U+U-D".getBytes(StandardCharsets.US_ASCII);
 
+  private static final DictionaryEncoder KIND_ENCODER = new DictionaryEncoder();
+  private static final char[] KIND_CODES =
+      requireNonNull(
+          KIND_ENCODER.encodeValues(
+              new BytesColumn(4, new int[] {0, 2, 4, 6, 8}, KIND_NAMES, null)));
+
   private ChangeColumns() {}
 
   /** Returns {@code columns} followed by the change columns. */
@@ -53,14 +62,11 @@ public final class ChangeColumns {
   }
 
   static BytesColumn encodeKinds(byte[] kinds, int from, int to) {
-    int[] offsets = new int[to - from + 1];
-    byte[] data = new byte[2 * (to - from)];
-    for (int row = 0; row < to - from; row++) {
-      data[2 * row] = KIND_NAMES[2 * kinds[from + row]];
-      data[2 * row + 1] = KIND_NAMES[2 * kinds[from + row] + 1];
-      offsets[row + 1] = 2 * row + 2;
+    char[] codes = new char[to - from];
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = KIND_CODES[kinds[from + row]];
     }
-    return new BytesColumn(to - from, offsets, data, null);
+    return new BytesColumn(KIND_ENCODER.getDictionary(), codes, null);
   }
 
   static byte[] decodeKinds(BytesColumn column) {

@@ -169,10 +169,17 @@ public final class ChangelogWriter {
    * Returns the first row after {@code from} at which the rows reach {@code sizeBytes}, or the end.
    */
   private int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
+    if (measureRows(rows, from, rows.rowCount()) <= sizeBytes) {
+      return rows.rowCount();
+    }
+    // The size of dictionary codes takes a pass over them, so no step repeats the rows before low.
+    long skippedBytes = 0;
     int low = from + 1;
     for (int high = rows.rowCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (measureRows(rows, from, middle) < sizeBytes) {
+      long rowBytes = skippedBytes + rows.getSizeBytes(low - 1, middle);
+      if (Math.max(rowBytes, minRowBytes * (middle - from)) < sizeBytes) {
+        skippedBytes = rowBytes;
         low = middle + 1;
       } else {
         high = middle;

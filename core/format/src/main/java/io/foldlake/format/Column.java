@@ -14,6 +14,11 @@ public sealed interface Column permits LongColumn, BytesColumn {
 
   long getSizeBytes();
 
+  /** Returns the rows as codes of a dictionary, if the column has that form. */
+  default @Nullable DictionaryCodes codes() {
+    return null;
+  }
+
   default boolean isNull(int row) {
     long[] validity = validity();
     return validity != null && (validity[row >>> 6] & (1L << row)) == 0;

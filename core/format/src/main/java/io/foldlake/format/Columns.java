@@ -30,6 +30,10 @@ public final class Columns {
       }
       validity = Bitmaps.normalizeValidity(validity, rowCount);
     }
+    DictionaryCodes codes = column.codes();
+    if (codes != null) {
+      return new BytesColumn(codes.dictionary(), codes.selectCodes(rowIndexes, from, to), validity);
+    }
     return switch (column) {
       case LongColumn longs ->
           new LongColumn(rowCount, selectValues(longs.values(), rowIndexes, from, to), validity);
@@ -103,6 +107,11 @@ public final class Columns {
       return new LongColumn(rowCount, Arrays.copyOfRange(longs.values(), from, to), validity);
     }
     BytesColumn bytes = (BytesColumn) column;
+    DictionaryCodes codes = bytes.codes();
+    if (codes != null) {
+      return new BytesColumn(
+          codes.dictionary(), Arrays.copyOfRange(codes.values(), from, to), validity);
+    }
     int[] sourceOffsets = bytes.offsets();
     int start = sourceOffsets[from];
     int[] offsets = new int[rowCount + 1];
@@ -145,6 +154,16 @@ public final class Columns {
       }
       validity = Bitmaps.normalizeValidity(validity, rowCount);
     }
+    StringDictionary dictionary = DictionaryCodes.findCommonDictionary(sources);
+    if (dictionary != null) {
+      return new BytesColumn(
+          dictionary,
+          DictionaryCodes.gatherCodes(sources, sourceIndexes, rowIndexes, rowCount),
+          validity);
+    }
+    if (hasCodes(sources)) {
+      return gatherEntries(sources, sourceIndexes, rowIndexes, rowCount, validity);
+    }
     if (plan != null) {
       return plan.gatherColumn(sources, validity);
     }
@@ -168,6 +187,31 @@ public final class Columns {
       values[row] = sourceValues[sourceIndexes[row]][rowIndexes[row]];
     }
     return new LongColumn(rowCount, values, validity);
+  }
+
+  /**
+   * Takes the values of sources with codes from their dictionaries, without decoding other rows.
+   */
+  private static BytesColumn gatherEntries(
+      Column[] sources,
+      int[] sourceIndexes,
+      int[] rowIndexes,
+      int rowCount,
+      long @Nullable [] validity) {
+    Column[] plainSources = sources.clone();
+    for (int index = 0; index < sources.length; index++) {
+      DictionaryCodes codes = sources[index].codes();
+      if (codes != null) {
+        plainSources[index] = codes.dictionary().getEntries();
+      }
+    }
+    char[][] sourceCodes = DictionaryCodes.collectCodes(sources);
+    int[] plainRows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      char[] codes = sourceCodes[sourceIndexes[row]];
+      plainRows[row] = codes == null ? rowIndexes[row] : codes[rowIndexes[row]];
+    }
+    return gatherBytes(plainSources, sourceIndexes, plainRows, rowCount, validity);
   }
 
   private static BytesColumn gatherBytes(
@@ -247,10 +291,8 @@ public final class Columns {
       return sources[0];
     }
     int rowCount = 0;
-    long sizeBytes = 0;
     for (Column source : sources) {
       rowCount += source.rowCount();
-      sizeBytes += source instanceof BytesColumn bytes ? bytes.offsets()[bytes.rowCount()] : 0;
     }
     long[] validity = concatenateValidity(sources, rowCount);
     if (sources[0] instanceof LongColumn) {
@@ -258,8 +300,13 @@ public final class Columns {
       concatenateValues(sources, values);
       return new LongColumn(rowCount, values, validity);
     }
+    StringDictionary dictionary = DictionaryCodes.findCommonDictionary(sources);
+    if (dictionary != null) {
+      return new BytesColumn(
+          dictionary, DictionaryCodes.concatenateCodes(sources, rowCount), validity);
+    }
     int[] offsets = new int[rowCount + 1];
-    byte[] data = Bytes.allocatePadded(sizeBytes);
+    byte[] data = Bytes.allocatePadded(sumLengths(sources));
     int firstRow = 0;
     for (Column source : sources) {
       BytesColumn bytes = (BytesColumn) source;
@@ -272,6 +319,15 @@ public final class Columns {
       firstRow += bytes.rowCount();
     }
     return new BytesColumn(rowCount, offsets, data, validity);
+  }
+
+  /** Returns the size of all values of {@link BytesColumn}s. */
+  public static long sumLengths(Column[] sources) {
+    long sizeBytes = 0;
+    for (Column source : sources) {
+      sizeBytes += ((BytesColumn) source).sumLengths(0, source.rowCount());
+    }
+    return sizeBytes;
   }
 
   /** Copies the values of {@link LongColumn}s, in order, into {@code values}. */
@@ -295,6 +351,15 @@ public final class Columns {
       firstRow += source.rowCount();
     }
     return Bitmaps.normalizeValidity(validity, rowCount);
+  }
+
+  private static boolean hasCodes(Column[] sources) {
+    for (Column source : sources) {
+      if (source.codes() != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasNulls(Column[] sources) {

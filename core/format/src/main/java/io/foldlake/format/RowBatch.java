@@ -22,7 +22,7 @@ public record RowBatch(int rowCount, List<Column> columns) {
     for (Column column : columns) {
       sizeBytes +=
           column instanceof BytesColumn bytes
-              ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
+              ? bytes.getSizeBytes(from, to)
               : (long) Long.BYTES * (to - from);
     }
     return sizeBytes;

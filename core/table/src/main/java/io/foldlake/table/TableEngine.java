@@ -260,10 +260,12 @@ public final class TableEngine {
         .computeVote(base.buckets(), baseStates);
   }
 
-  private static SortedChanges sortChanges(TableDefinition definition, List<CommitRows> rows) {
+  private SortedChanges sortChanges(TableDefinition definition, List<CommitRows> rows) {
     return SortedChanges.sortChanges(
         definition,
-        rows.stream().map(CommitRows::changes).toList(),
+        sliceStore
+            .getDictionaries()
+            .encodeBatches(definition.schema(), rows.stream().map(CommitRows::changes).toList()),
         rows.stream().map(CommitRows::commitIndexes).toList());
   }
 

@@ -15,7 +15,8 @@ import java.util.function.LongFunction;
 
 /** The caches and memory budgets that all tables of one node share. */
 public final class TableMemory {
-  private static final int RESIDENT_FILE_PERCENT = 22;
+  private static final int RESIDENT_FILE_PERCENT = 21;
+  private static final int DICTIONARY_PERCENT = 1;
   private static final int CONVERTED_FILE_PERCENT = 3;
   private static final int PAGE_PERCENT = 62;
   private static final int OPEN_FILE_PERCENT = 7;
@@ -48,6 +49,7 @@ public final class TableMemory {
                 DataFile::releaseCache),
             new BoundedCache<>(
                 CONVERTED_FILE_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED),
+            new BoundedCache<>(DICTIONARY_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
             pageCacheFactory.apply(PAGE_PERCENT * percentBytes));
     positions =
         new BoundedCache<>(
@@ -59,6 +61,7 @@ public final class TableMemory {
     return sliceCaches.residentFiles().getSizeBytes()
         + sliceCaches.openFiles().getSizeBytes()
         + sliceCaches.convertedFiles().getSizeBytes()
+        + sliceCaches.encoders().getSizeBytes()
         + sliceCaches.pages().getUsedBytes()
         + positions.getSizeBytes();
   }

@@ -259,12 +259,10 @@ public final class EngineBenchmark {
       String kind = name.substring(name.lastIndexOf('.') + 1);
       writtenBytes.merge(kind.equals("parquet") ? stage : kind, (long) sizeBytes, Long::sum);
       putCount++;
-      if (!kind.equals("changelog")) {
-        Arena arena = Arena.ofShared();
-        ByteBuffer copy = arena.allocate(sizeBytes).asByteBuffer();
-        content.forEach(buffer -> copy.put(buffer.duplicate()));
-        objects.put(name, new StoredObject(arena, copy.flip(), sweepCount));
-      }
+      Arena arena = Arena.ofShared();
+      ByteBuffer copy = arena.allocate(sizeBytes).asByteBuffer();
+      content.forEach(buffer -> copy.put(buffer.duplicate()));
+      objects.put(name, new StoredObject(arena, copy.flip(), sweepCount));
       putNanos += getThreadNanos() - startNanos;
     }
 

@@ -7,6 +7,7 @@ import io.foldlake.common.packing.PackedFormat;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -94,6 +95,16 @@ public final class BatchCompressor {
 
   private EncodedColumn compressColumn(
       ColumnType type, Column column, @Nullable ColumnPacker packer) {
+    if (packer != null && ColumnPacker.isDirectlyPackable(type, column)) {
+      reserveScratch(ColumnPacker.SAMPLE_BYTES);
+      ColumnPacker.PackedValues values = packer.packDirectly(type, column);
+      if (values != null) {
+        return writePackedColumn(column, values);
+      }
+      if (column instanceof LongColumn) {
+        return compressColumn(type, column, null);
+      }
+    }
     // The result overwrites the plain buffers, which start behind the room for all prefixes.
     int prefixBytes = 3 * Long.BYTES * type.countNodes();
     reserveScratch(prefixBytes + ColumnEncoder.getEncodedBytes(type, column));
@@ -117,6 +128,30 @@ public final class BatchCompressor {
     }
     return new EncodedColumn(
         encoded.nullCount(), takeOutput(output), lengths, encoded.childNodes());
+  }
+
+  private EncodedColumn writePackedColumn(Column column, ColumnPacker.PackedValues values) {
+    int rowCount = column.rowCount();
+    ByteBuffer validity =
+        ByteBuffer.allocate(
+                column.validity() == null ? 0 : Long.BYTES * Math.ceilDiv(rowCount, Long.SIZE))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    int nullCount = ColumnEncoder.writeValidity(column.validity(), rowCount, validity);
+    // Each of the three buffers has a prefix and padding.
+    reserveScratch(6 * Long.BYTES + validity.capacity() + values.content().length);
+    ByteBuffer output = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
+    int[] lengths = new int[1 + values.plainLengths().length];
+    writeBuffer(validity.flip(), rowCount, output);
+    lengths[0] = EncodedColumn.finishBuffer(output, 0);
+    for (int index = 1; index < lengths.length; index++) {
+      int start = output.position();
+      output.putLong(PackedFormat.convertPrefix(values.plainLengths()[index - 1]));
+      if (index == 1) {
+        output.put(values.content());
+      }
+      lengths[index] = EncodedColumn.finishBuffer(output, start);
+    }
+    return new EncodedColumn(nullCount, takeOutput(output), lengths);
   }
 
   private EncodedColumn transcodeColumn(EncodedColumn stored, int rowCount) {

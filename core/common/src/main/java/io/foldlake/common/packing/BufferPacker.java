@@ -45,6 +45,64 @@ public final class BufferPacker {
   }
 
   /**
+   * As {@link #packValues} of {@code source[0, count)}, each sign-extended to {@code valueBytes}.
+   */
+  public byte[] packLongs(long[] source, int count, int valueBytes) {
+    values = PackedFormat.reserveLongs(values, count);
+    long[] lane = values;
+    System.arraycopy(source, 0, lane, 0, count);
+    integers.writeByte(valueBytes);
+    integers.writeSequence(lane, count);
+    if (valueBytes > Long.BYTES) {
+      for (int index = 0; index < count; index++) {
+        lane[index] = source[index] >> 63;
+      }
+      integers.writeSequence(lane, count);
+    }
+    return integers.takeOutput();
+  }
+
+  /**
+   * As {@link #packStrings}, for rows that are the entries {@code codes} of a dictionary. No entry
+   * exceeds {@link PackedFormat#MAX_STRING_BYTES}.
+   */
+  public byte[] packCodes(char[] codes, int[] entryOffsets, byte[] entryData, int dictionarySize) {
+    values = PackedFormat.reserveLongs(values, codes.length);
+    int[] entryRows = new int[codes.length];
+    int entryCount = renumberCodes(codes, dictionarySize, entryRows);
+    if (entryCount < 0) {
+      entryCount = 0;
+      for (int row = 0, previous = 1 << Character.SIZE;
+          row < codes.length;
+          previous = codes[row++]) {
+        entryRows[entryCount] = codes[row];
+        entryCount += -(codes[row] ^ previous) >>> 31;
+        values[row] = entryCount - 1L;
+      }
+    }
+    return writeStrings(entryOffsets, entryData, entryRows, entryCount, codes.length);
+  }
+
+  /** As {@link #assignDictionaryCodes}, and stores the old code of each new one. */
+  private int renumberCodes(char[] codes, int dictionarySize, int[] oldCodes) {
+    int maxEntryCount = codes.length / MIN_ROWS_PER_ENTRY;
+    // By old code, the new one plus 1.
+    char[] newCodes = new char[dictionarySize];
+    int entryCount = 0;
+    for (int row = 0; row < codes.length; row++) {
+      if (newCodes[codes[row]] == 0) {
+        if (entryCount == maxEntryCount) {
+          return -1;
+        }
+        oldCodes[entryCount++] = codes[row];
+        newCodes[codes[row]] = (char) entryCount;
+      }
+      values[row] = newCodes[codes[row]] - 1L;
+    }
+    return entryCount;
+  }
+
+  /**
    * Packs the offsets and the data of strings together. Returns null, without calling {@code
    * dataSupplier}, unless the offsets begin at 0 and no string exceeds {@link
    * PackedFormat#MAX_STRING_BYTES}.
@@ -67,6 +125,11 @@ public final class BufferPacker {
     if (entryCount < 0) {
       entryCount = assignRunCodes(offsets, data, entryRows);
     }
+    return writeStrings(offsets, data, entryRows, entryCount, rowCount);
+  }
+
+  private byte[] writeStrings(
+      int[] offsets, byte[] data, int[] entryRows, int entryCount, int rowCount) {
     integers.writeByte(PackedFormat.STRINGS);
     integers.writeLong(entryCount);
     integers.writeSequence(values, rowCount);

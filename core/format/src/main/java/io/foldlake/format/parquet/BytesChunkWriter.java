@@ -8,8 +8,11 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
+import io.foldlake.format.DictionaryCodes;
 import io.foldlake.format.KeyColumn;
+import io.foldlake.format.StringDictionary;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the encoding of {@link BytesColumn}s and writes them. */
 final class BytesChunkWriter {
@@ -31,6 +34,11 @@ final class BytesChunkWriter {
   }
 
   ColumnChunk writeChunk(ColumnInput input, boolean isKey) {
+    StringDictionary common = DictionaryCodes.findCommonDictionary(input.sources());
+    ColumnChunk chunk = common == null ? null : writeCompactedCodes(input, common);
+    if (chunk != null) {
+      return chunk;
+    }
     BytesColumn values = collectValues(input);
     if (input.definition().type().kind() == ColumnType.Kind.DECIMAL) {
       return writeDecimals(input, values);
@@ -44,16 +52,41 @@ final class BytesChunkWriter {
         : writeCodes(input, dictionary, values.rowCount());
   }
 
+  /**
+   * Writes the values of {@link #collectValues} without hashing them. Returns null if they are
+   * better stored without a dictionary.
+   */
+  private @Nullable ColumnChunk writeCompactedCodes(
+      ColumnInput input, StringDictionary dictionary) {
+    int rowCount = input.rowCount();
+    char[] rowCodes = DictionaryCodes.concatenateCodes(input.sources(), rowCount);
+    int firstLiveRow = input.replacedRows().nextClearBit(0);
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      for (int end = input.findReplacedRow(row); row < end; row++) {
+        codes[valueCount++] = rowCodes[row];
+      }
+      if (row < rowCount && input.validity() == null) {
+        codes[valueCount++] = firstLiveRow < rowCount ? rowCodes[firstLiveRow] : 0;
+      }
+    }
+    BytesColumn entries = dictionary.compactCodes(codes, valueCount);
+    return DictionaryBuilder.isDictionarySmaller(
+            entries.rowCount(),
+            entries.getSizeBytes(),
+            valueCount,
+            Columns.sumLengths(input.sources()))
+        ? writeCodes(input, entries, valueCount)
+        : null;
+  }
+
   /** Returns the stored values, without nulls and with tombstones filled in. */
   private BytesColumn collectValues(ColumnInput input) {
     Column[] sources = input.sources();
     if (sources.length == 1 && input.replacedRows().isEmpty()) {
       return (BytesColumn) sources[0];
     }
-    long sizeBytes = 0;
-    for (Column source : sources) {
-      sizeBytes += ((BytesColumn) source).offsets()[source.rowCount()];
-    }
+    long sizeBytes = Columns.sumLengths(sources);
     data.clearContent();
     data.reserveBytes(Math.toIntExact(sizeBytes + sizeBytes / 16));
     data.clearContent();

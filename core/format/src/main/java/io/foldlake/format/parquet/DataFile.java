@@ -6,6 +6,7 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -100,17 +101,29 @@ public final class DataFile {
    * others to the cache only if {@code shouldCache} or if the range is shorter than a page.
    */
   public RowReader createReader(List<ColumnDefinition> columns, int endRow, boolean shouldCache) {
+    return createReader(columns, RowEncoder.NONE, endRow, shouldCache);
+  }
+
+  /** Also gives the rows the codes of {@code encoder}, whose schema has {@code columns}. */
+  public RowReader createReader(
+      List<ColumnDefinition> columns, RowEncoder encoder, int endRow, boolean shouldCache) {
     int readAheadEnd = Math.min(endRow, getRowCount());
     return new RowReader(
         store,
-        new Projection(store, columns),
+        new Projection(store, columns, encoder),
         shouldCache,
         (reader, indexes) -> reader.planReadAhead(readAheadEnd, indexes));
   }
 
   /** Returns the rows {@code rows[from, to)}, in that order; ascending rows are fastest. */
   public RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to) {
-    return positionReader.gatherRows(columns, rows, from, to);
+    return gatherRows(columns, RowEncoder.NONE, rows, from, to);
+  }
+
+  /** Also gives the rows the codes of {@code encoder}, whose schema has {@code columns}. */
+  public RowBatch gatherRows(
+      List<ColumnDefinition> columns, RowEncoder encoder, int[] rows, int from, int to) {
+    return positionReader.gatherRows(new Projection(store, columns, encoder), rows, from, to);
   }
 
   /**

@@ -6,6 +6,9 @@ import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.Columns;
+import io.foldlake.format.DictionaryEncoder;
+import io.foldlake.format.StringDictionary;
+import java.lang.ref.WeakReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,11 @@ final class Dictionary extends Block {
   private final long @Nullable [] words;
 
   private final @Nullable BytesColumn entries;
+
+  private volatile @Nullable Translation translation;
+
+  /** By code, that of the entry in {@code target}, which this block must not keep in memory. */
+  private record Translation(WeakReference<StringDictionary> target, char[] codes) {}
 
   Dictionary(BytesColumn source) {
     entryCount = source.rowCount();
@@ -76,6 +84,26 @@ final class Dictionary extends Block {
     return new BytesColumn(count, offsets, data, null);
   }
 
+  /** As {@link #decodeValues}, but the result has codes of {@code encoder} if all entries fit. */
+  BytesColumn translateValues(long[] codes, int count, DictionaryEncoder encoder) {
+    StringDictionary target = encoder.getDictionary();
+    Translation current = translation;
+    if (current == null || !current.target().refersTo(target)) {
+      char[] entryCodes = encoder.encodeValues(decodeEntries());
+      if (entryCodes == null) {
+        return decodeValues(codes, count);
+      }
+      current = new Translation(new WeakReference<>(target), entryCodes);
+      translation = current;
+    }
+    char[] entryCodes = current.codes();
+    char[] translated = new char[count];
+    for (int index = 0; index < count; index++) {
+      translated[index] = entryCodes[(int) codes[index]];
+    }
+    return new BytesColumn(target, translated, null);
+  }
+
   BytesColumn decodeEntries() {
     return decodeValues(LongStream.range(0, entryCount).toArray(), entryCount);
   }
@@ -97,7 +125,8 @@ final class Dictionary extends Block {
 
   @Override
   long getExtraSizeBytes() {
-    return 2L * OBJECT_OVERHEAD_BYTES
+    return 3L * OBJECT_OVERHEAD_BYTES
+        + (long) Character.BYTES * entryCount
         + (entries == null ? 2L * entryCount * Long.BYTES : entries.getSizeBytes());
   }
 

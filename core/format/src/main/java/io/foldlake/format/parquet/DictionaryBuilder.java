@@ -65,13 +65,18 @@ final class DictionaryBuilder {
         return null;
       }
     }
-    long codeBytes =
-        (long) valueCount * BitPacking.getBitWidth(builder.entryCount - 1L) / Byte.SIZE;
+    return isDictionarySmaller(
+            builder.entryCount, builder.sizeBytes, valueCount, values.offsets()[valueCount])
+        ? (BytesColumn) Columns.selectRows(values, builder.entryRows, 0, builder.entryCount)
+        : null;
+  }
+
+  /** {@code entryBytes} includes a 32-bit length for each entry, and {@code valueBytes} none. */
+  static boolean isDictionarySmaller(
+      int entryCount, long entryBytes, int valueCount, long valueBytes) {
+    long codeBytes = (long) valueCount * BitPacking.getBitWidth(entryCount - 1L) / Byte.SIZE;
     // Values without a dictionary also need their lengths, about half a byte each.
-    if (builder.sizeBytes + codeBytes >= values.offsets()[valueCount] + valueCount / 2) {
-      return null;
-    }
-    return (BytesColumn) Columns.selectRows(values, builder.entryRows, 0, builder.entryCount);
+    return valueCount >= 2 && entryBytes + codeBytes < valueBytes + valueCount / 2;
   }
 
   private boolean assignCodes(int from, int to, long[] codes) {

@@ -129,7 +129,12 @@ final class KeyIndex {
     KeyColumn storedKeys =
         KeyColumn.encodeKeys(
             keySchema,
-            new RowGatherer(store, keySchema.columns(), candidateRows, 0, candidateCount)
+            new RowGatherer(
+                    store,
+                    new Projection(store, keySchema.columns()),
+                    candidateRows,
+                    0,
+                    candidateCount)
                 .gatherRows());
     int foundCount = 0;
     for (int index = 0; index < candidateCount && foundCount < keyCount; index++) {

@@ -2,12 +2,10 @@ package io.foldlake.format.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.NonBlocking;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,16 +111,16 @@ final class PositionReader {
     return keyIndex.findRows(keys, hashes, keyIndexes, keyCount, range, foundRows);
   }
 
-  RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to) {
+  RowBatch gatherRows(Projection projection, int[] rows, int from, int to) {
     RowFile rowFile = selectRowFile(to - from);
     if (rowFile != null) {
       try {
-        return rowFile.gatherRows(columns, rows, from, to);
+        return rowFile.gatherRows(projection, rows, from, to);
       } catch (IOException e) {
         requireNonNull(rowFileEntry).discardFile(rowFile, e);
       }
     }
-    return new RowGatherer(store, columns, rows, from, to).gatherRows();
+    return new RowGatherer(store, projection, rows, from, to).gatherRows();
   }
 
   /** Records a read of {@code rowCount} rows, and returns the row file if it should serve them. */

@@ -7,8 +7,11 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
+import io.foldlake.format.DictionaryCodes;
+import io.foldlake.format.DictionaryEncoder;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import io.foldlake.format.SchemaConversion;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +30,18 @@ final class Projection {
   private final List<ColumnDefinition> columns;
   private final @Nullable ColumnLayout[] layouts;
 
+  private final RowEncoder rowEncoder;
+
+  /** That of the column being decoded. */
+  private @Nullable DictionaryEncoder currentEncoder;
+
   Projection(BlockStore store, List<ColumnDefinition> columns) {
+    this(store, columns, RowEncoder.NONE);
+  }
+
+  /** Decoded rows get the codes of {@code rowEncoder}, whose schema has {@code columns}. */
+  Projection(BlockStore store, List<ColumnDefinition> columns, RowEncoder rowEncoder) {
+    this.rowEncoder = rowEncoder;
     this.fileName = store.fileName;
     this.columns = columns;
     List<ColumnLayout> storedColumns = store.directory.columns();
@@ -42,6 +56,7 @@ final class Projection {
     this.fileName = fileName;
     this.columns = columns;
     this.layouts = layouts;
+    rowEncoder = RowEncoder.NONE;
   }
 
   /**
@@ -85,6 +100,10 @@ final class Projection {
     return -1;
   }
 
+  List<ColumnDefinition> getColumns() {
+    return columns;
+  }
+
   /** Returns the layout of each requested column, or null for one that the file lacks. */
   @Nullable ColumnLayout[] getLayouts() {
     return layouts;
@@ -105,12 +124,13 @@ final class Projection {
     for (int index = 0; index < decoded.length; index++) {
       ColumnLayout layout = layouts[index];
       ColumnDefinition column = columns.get(index);
+      currentEncoder = rowEncoder.findEncoder(index);
       decoded[index] =
           layout == null
               ? Columns.createNulls(column.type(), rowCount)
               : convertColumn(fileName, layout, column, decoder.decodeColumn(layout));
     }
-    return new RowBatch(rowCount, List.of(decoded));
+    return rowEncoder.encodeRows(new RowBatch(rowCount, List.of(decoded)));
   }
 
   /**
@@ -159,7 +179,9 @@ final class Projection {
   BytesColumn decodeCodes(BlockSource blocks, ColumnLayout layout, long[] codes, int count) {
     Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
     try {
-      return dictionary.decodeValues(codes, count);
+      return currentEncoder == null
+          ? dictionary.decodeValues(codes, count)
+          : dictionary.translateValues(codes, count, currentEncoder);
     } catch (IndexOutOfBoundsException e) {
       throw new CorruptFileException(fileName, e);
     }
@@ -185,6 +207,14 @@ final class Projection {
   static BytesColumn insertNulls(BytesColumn values, int rowCount, long @Nullable [] validity) {
     if (values.rowCount() == rowCount) {
       return values;
+    }
+    DictionaryCodes valueCodes = values.codes();
+    if (valueCodes != null) {
+      char[] codes = new char[rowCount];
+      for (int row = 0, index = 0; row < rowCount; row++) {
+        codes[row] = Bitmaps.getBit(validity, row) == 0 ? 0 : valueCodes.values()[index++];
+      }
+      return new BytesColumn(valueCodes.dictionary(), codes, validity);
     }
     int[] valueOffsets = values.offsets();
     int[] offsets = new int[rowCount + 1];

@@ -3,7 +3,6 @@ package io.foldlake.format.parquet;
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
-import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -90,7 +89,9 @@ final class RowFile {
     TableSchema keySchema = store.keyIndex.keySchema;
     KeyColumn storedKeys =
         KeyColumn.encodeKeys(
-            keySchema, decodeRows(keySchema.columns(), candidateBlocks, candidateRows, count));
+            keySchema,
+            decodeRows(
+                new Projection(store, keySchema.columns()), candidateBlocks, candidateRows, count));
     int foundCount = 0;
     for (int candidate = 0; candidate < count && foundCount < keyCount; candidate++) {
       if (keys.compareKey(candidateKeys[candidate], storedKeys, candidate) == 0) {
@@ -105,10 +106,9 @@ final class RowFile {
     return foundCount;
   }
 
-  RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to)
-      throws IOException {
+  RowBatch gatherRows(Projection projection, int[] rows, int from, int to) throws IOException {
     // A search reads the tombstone flags of its matches before anybody reads their rows.
-    boolean isLastRead = !columns.equals(List.of(DataFile.TOMBSTONE_COLUMN));
+    boolean isLastRead = !projection.getColumns().equals(List.of(DataFile.TOMBSTONE_COLUMN));
     RowBlock[] blocks = new RowBlock[to - from];
     int[] missingPositions = new int[blocks.length];
     int[] missingBlocks = new int[blocks.length];
@@ -130,7 +130,7 @@ final class RowFile {
     for (int missing = 0; missing < missingCount; missing++) {
       blocks[missingPositions[missing]] = loaded[missing];
     }
-    return decodeRows(columns, blocks, Arrays.copyOfRange(rows, from, to), to - from);
+    return decodeRows(projection, blocks, Arrays.copyOfRange(rows, from, to), to - from);
   }
 
   /** Returns for each key the last block of {@code range} whose first key is not greater. */
@@ -235,9 +235,7 @@ final class RowFile {
         data, firstRow, index.firstRows[block + 1] - firstRow, store.directory.columns().size());
   }
 
-  private RowBatch decodeRows(
-      List<ColumnDefinition> columns, RowBlock[] blocks, int[] rows, int rowCount) {
-    Projection projection = new Projection(store, columns);
+  private RowBatch decodeRows(Projection projection, RowBlock[] blocks, int[] rows, int rowCount) {
     BlockSource dictionaries = new BlockSource(store, true, _ -> {});
     return projection.decodeRows(
         rowCount,

@@ -6,7 +6,6 @@ import io.foldlake.format.Bitmaps;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
-import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.RowBatch;
 import java.util.BitSet;
 import java.util.List;
@@ -37,7 +36,7 @@ final class RowGatherer {
   private @Nullable ColumnLayout currentLayout;
   private final long[] scratch;
 
-  RowGatherer(BlockStore store, List<ColumnDefinition> columns, int[] rows, int from, int to) {
+  RowGatherer(BlockStore store, Projection projection, int[] rows, int from, int to) {
     for (int index = from; index < to; index++) {
       Objects.checkIndex(rows[index], store.directory.rowCount());
     }
@@ -45,7 +44,7 @@ final class RowGatherer {
     this.rows = rows;
     this.from = from;
     rowCount = to - from;
-    projection = new Projection(store, columns);
+    this.projection = projection;
     blocks = new BlockSource(store, true, this::planReads);
     pages = new DataPage[rowCount];
     valueIndexes = new int[rowCount];

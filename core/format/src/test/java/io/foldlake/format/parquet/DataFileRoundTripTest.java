@@ -9,6 +9,7 @@ import io.foldlake.format.Columns;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RandomTable;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -46,6 +47,38 @@ class DataFileRoundTripTest {
     assertThat(cache.getUsedBytes()).isLessThanOrEqualTo(cache.getCapacityBytes());
     file.releaseCache();
     assertThat(cache.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void writesAndReadsDictionaryCodes(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomTable table = new RandomTable(seed, ROW_COUNTS[seed % ROW_COUNTS.length]);
+    var encoder = new RowEncoder(table.schema);
+    encoder.createDictionaries(0);
+    List<ChangeBatch> batches =
+        table.splitRows().stream()
+            .map(batch -> new ChangeBatch(encoder.encodeRows(batch.rows()), batch.deletes()))
+            .toList();
+    DataFile file =
+        new MemoryFile(DataFileWriter.writeFile(table.schema, batches))
+            .openFile(new PageCache(1 << 30));
+    checkRanges(table, file, random);
+    checkPruning(table, file, random);
+
+    // A file's cached translation belongs to one encoder.
+    var otherEncoder = new RowEncoder(table.schema);
+    otherEncoder.createDictionaries(0);
+    int rowCount = file.getRowCount();
+    for (RowEncoder reading : List.of(otherEncoder, encoder)) {
+      int[] rows = random.ints(random.nextInt(300), 0, rowCount).toArray();
+      checkRows(
+          table, file.gatherRows(table.schema.columns(), reading, rows, 0, rows.length), rows);
+      checkRows(
+          table,
+          file.createReader(table.schema.columns(), reading, rowCount, false).readRows(0, rowCount),
+          IntStream.range(0, rowCount).toArray());
+    }
   }
 
   private static void checkRanges(RandomTable table, DataFile file, SplittableRandom random) {

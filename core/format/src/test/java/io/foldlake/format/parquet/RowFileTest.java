@@ -142,8 +142,9 @@ class RowFileTest {
       int[] rows = IntStream.range(0, rowCount).toArray();
       List<ColumnDefinition> columns = new ArrayList<>(table.schema.columns());
       columns.add(DataFile.TOMBSTONE_COLUMN);
-      RowBatch expected = new RowGatherer(store, columns, rows, 0, rowCount).gatherRows();
-      RowBatch actual = file.gatherRows(columns, rows, 0, rowCount);
+      RowBatch expected =
+          new RowGatherer(store, new Projection(store, columns), rows, 0, rowCount).gatherRows();
+      RowBatch actual = file.gatherRows(new Projection(store, columns), rows, 0, rowCount);
       for (int column = 0; column < columns.size(); column++) {
         assertThat(listBits(actual.columns().get(column)))
             .isEqualTo(listBits(expected.columns().get(column)));
@@ -181,7 +182,7 @@ class RowFileTest {
           .isEqualTo(foundCount);
 
       // The search left its rows in memory, as far as they fit.
-      RowBatch found = file.gatherRows(columns, rows, 0, rowCount);
+      RowBatch found = file.gatherRows(new Projection(store, columns), rows, 0, rowCount);
       for (int column = 0; column < columns.size(); column++) {
         assertThat(listBits(found.columns().get(column)))
             .isEqualTo(listBits(expected.columns().get(column)));

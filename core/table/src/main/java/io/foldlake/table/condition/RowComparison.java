@@ -2,6 +2,7 @@ package io.foldlake.table.condition;
 
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
@@ -108,7 +109,8 @@ final class RowComparison {
             && FetchedRows.estimateRows(definition.schema(), matches, fromKey, toKey).totalBytes()
                 > maxBytes
         ? null
-        : FetchedRows.fetchRows(store, definition.schema(), matches, fromKey, toKey, maxBytes);
+        : FetchedRows.fetchRows(
+            store, definition.schema(), RowEncoder.NONE, matches, fromKey, toKey, maxBytes);
   }
 
   private static boolean isSameRow(FetchedRows before, FetchedRows after, int index) {

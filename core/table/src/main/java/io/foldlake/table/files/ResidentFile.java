@@ -3,6 +3,7 @@ package io.foldlake.table.files;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
+import io.foldlake.format.DictionaryCodes;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -90,7 +91,16 @@ public final class ResidentFile {
 
   long getSizeBytes() {
     BytesColumn encodings = keys.encodings();
+    long codeBytes = 0;
+    for (Column column : getRows().columns()) {
+      // The file can be the last user of a dictionary, and a reader can decode the column.
+      DictionaryCodes codes = column.codes();
+      if (codes != null) {
+        codeBytes += (long) Character.BYTES * column.rowCount() + codes.dictionary().getSizeBytes();
+      }
+    }
     return getRows().getSizeBytes()
+        + codeBytes
         + (long) COLUMN_OVERHEAD_BYTES * (schema.columns().size() + 4)
         + (long) Long.BYTES * (keys.rowCount() + filter.length)
         + (long) Integer.BYTES * slots.length
@@ -164,14 +174,8 @@ public final class ResidentFile {
   private static int computeMaxRowBytes(RowBatch rows) {
     long sizeBytes = 0;
     for (Column column : rows.columns()) {
-      int maxLength = 0;
-      if (column instanceof BytesColumn bytes) {
-        int[] offsets = bytes.offsets();
-        for (int row = 0; row < bytes.rowCount(); row++) {
-          maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
-        }
-      }
-      sizeBytes += (long) maxLength + Long.BYTES;
+      sizeBytes +=
+          (column instanceof BytesColumn bytes ? bytes.computeMaxLength() : 0L) + Long.BYTES;
     }
     return Math.clamp(sizeBytes, 0, Integer.MAX_VALUE);
   }

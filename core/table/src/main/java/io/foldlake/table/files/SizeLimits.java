@@ -40,6 +40,11 @@ public record SizeLimits(long sliceBytes, int batchRowCount) {
     return sliceBytes;
   }
 
+  /** Returns the least number of rows of a chunk for which a table gets dictionaries. */
+  public int getMinEncodedRowCount() {
+    return batchRowCount / 16;
+  }
+
   /** Returns the most keys whose changes are resolved at a time. */
   public int getChangelogBatchKeyCount() {
     return batchRowCount * 3 / 2;

@@ -2,6 +2,7 @@ package io.foldlake.table.files;
 
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.RowReader;
 import io.foldlake.runtime.HeapGuard;
@@ -73,6 +74,7 @@ public final class SliceReader {
               .openFile(slice.file())
               .createReader(
                   hasLargeRows ? schema.getKeyColumns() : schema.columns(),
+                  hasLargeRows ? RowEncoder.NONE : store.getDictionaries().getEncoder(schema),
                   slice.firstRow() + slice.rowCount(),
                   false);
     }

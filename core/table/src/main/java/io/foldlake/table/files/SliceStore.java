@@ -25,16 +25,23 @@ public final class SliceStore {
       BoundedCache<ObjectRef, ResidentFile> residentFiles,
       BoundedCache<ObjectRef, DataFile> openFiles,
       BoundedCache<ObjectRef, EncodedFile> convertedFiles,
+      BoundedCache<TableDictionaries, TableDictionaries.Entry> encoders,
       PageCache pages) {}
 
   private final TableObjects objects;
   private final SizeLimits limits;
   private final Caches caches;
+  private final TableDictionaries dictionaries;
 
   public SliceStore(TableObjects objects, SizeLimits limits, Caches caches) {
     this.objects = objects;
     this.limits = limits;
     this.caches = caches;
+    dictionaries = new TableDictionaries(caches.encoders(), limits);
+  }
+
+  public TableDictionaries getDictionaries() {
+    return dictionaries;
   }
 
   public TableObjects getObjects() {
@@ -142,6 +149,7 @@ public final class SliceStore {
     caches.residentFiles().removeValuesOf(this);
     caches.openFiles().removeValuesOf(this);
     caches.convertedFiles().removeValuesOf(this);
+    dictionaries.releaseMemory();
   }
 
   void cacheResidentFile(ObjectRef file, ResidentFile resident) {

@@ -198,7 +198,13 @@ final class ChangelogPart {
     long maxBytes = store.getLimits().getChangelogBytes();
     FetchedRows oldRows =
         FetchedRows.fetchRows(
-            store, schema, matches, nextKey, endKey, Math.min(allowedBytes, maxBytes));
+            store,
+            schema,
+            store.getDictionaries().getEncoder(schema),
+            matches,
+            nextKey,
+            endKey,
+            Math.min(allowedBytes, maxBytes));
     if (oldRows == null ? allowedBytes < maxBytes : oldRows.sizeBytes() > allowedBytes) {
       measuredBytes = oldRows == null ? maxBytes : oldRows.sizeBytes();
       measuredKey = nextKey;

@@ -141,9 +141,8 @@ final class ColumnSelection {
       return;
     }
     for (int output = 0; output < plan.outputCount; output++) {
-      int[] offsets =
-          ((BytesColumn) sources[sourceIndexes == null ? 0 : sourceIndexes[output]]).offsets();
-      outputBytes[output] += offsets[rowIndexes[output] + 1] - offsets[rowIndexes[output]];
+      var source = (BytesColumn) sources[sourceIndexes == null ? 0 : sourceIndexes[output]];
+      outputBytes[output] += source.sumLengths(rowIndexes[output], rowIndexes[output] + 1);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowEncoder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.files.ResidentFile;
@@ -73,6 +74,7 @@ public record FetchedRows(
   public static @Nullable FetchedRows fetchRows(
       SliceStore store,
       TableSchema schema,
+      RowEncoder encoder,
       List<SliceMatches> allMatches,
       int fromKey,
       int toKey,
@@ -121,7 +123,7 @@ public record FetchedRows(
           if (sizeBytes.get() <= byteLimit) {
             RowBatch rows;
             try {
-              rows = readRows(store, schema, read);
+              rows = readRows(store, schema, encoder, read);
             } catch (FoldlakeException e) {
               throw KeyFailureException.createForFile(e, read.matches().slice().file(), allMatches);
             }
@@ -144,7 +146,8 @@ public record FetchedRows(
             sizeBytes.get());
   }
 
-  private static RowBatch readRows(SliceStore store, TableSchema schema, Read read) {
+  private static RowBatch readRows(
+      SliceStore store, TableSchema schema, RowEncoder encoder, Read read) {
     SliceMatches matches = read.matches();
     int[] fileRows = new int[read.to() - read.from()];
     for (int index = 0; index < fileRows.length; index++) {
@@ -156,7 +159,7 @@ public record FetchedRows(
     }
     return store
         .openFile(matches.slice().file())
-        .gatherRows(schema.columns(), fileRows, 0, fileRows.length);
+        .gatherRows(schema.columns(), encoder, fileRows, 0, fileRows.length);
   }
 
   private static int findFirstIndex(int[] ascendingValues, int leastValue) {

@@ -2,10 +2,9 @@ package io.foldlake.table.read;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.BytesColumn;
-import io.foldlake.format.Column;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.RowEncoder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.files.SliceStore;
@@ -70,7 +69,8 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
       List<SliceMatches> matches,
       long maxBytes) {
     FetchedRows fetched =
-        FetchedRows.fetchRows(store, schema, matches, 0, keys.getKeyCount(), maxBytes);
+        FetchedRows.fetchRows(
+            store, schema, RowEncoder.NONE, matches, 0, keys.getKeyCount(), maxBytes);
     if (fetched == null) {
       return null;
     }
@@ -85,8 +85,10 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
       if (to - from > 1 && fetched.sourceIndexes()[key] != FetchedRows.ABSENT) {
         sizeBytes +=
             (to - from - 1)
-                * computeRowBytes(
-                    fetched.sources().get(fetched.sourceIndexes()[key]), fetched.rowIndexes()[key]);
+                * fetched
+                    .sources()
+                    .get(fetched.sourceIndexes()[key])
+                    .getSizeBytes(fetched.rowIndexes()[key], fetched.rowIndexes()[key] + 1);
         if (sizeBytes > maxBytes) {
           return null;
         }
@@ -107,17 +109,6 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
     return new PointLookup(
         RowBatch.gatherRows(fetched.sources(), sourceIndexes, rowIndexes, foundCount),
         Arrays.copyOf(requestIndexes, foundCount));
-  }
-
-  private static long computeRowBytes(RowBatch rows, int row) {
-    long sizeBytes = 0;
-    for (Column column : rows.columns()) {
-      sizeBytes +=
-          column instanceof BytesColumn bytes
-              ? Integer.BYTES + bytes.offsets()[row + 1] - bytes.offsets()[row]
-              : Long.BYTES;
-    }
-    return sizeBytes;
   }
 
   private static FoldlakeException createLimitError(int keyCount, long maxBytes) {
