@@ -33,6 +33,7 @@ public final class MemoryHandlerInstaller extends ChannelInboundHandlerAdapter {
       pipeline.addAfter((tls == null ? context : tls).name(), null, new AllocationFailureHandler());
       if (tls != null) {
         pipeline.addAfter(tls.name(), null, new FrameAligner());
+        pipeline.addAfter(tls.name(), null, new EmptyFlushFilter());
       }
       context.fireChannelActive();
       pipeline.remove(this);

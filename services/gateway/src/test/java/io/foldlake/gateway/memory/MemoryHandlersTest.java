@@ -51,6 +51,37 @@ class MemoryHandlersTest {
   }
 
   @Test
+  void passesOnOnlyTheFlushesThatFollowAWrite() {
+    List<String> events = new ArrayList<>();
+    var channel =
+        new EmbeddedChannel(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                events.add("flush");
+                context.flush();
+              }
+            },
+            new EmptyFlushFilter());
+    channel.flush();
+    assertThat(events).isEmpty();
+
+    var _ =
+        channel
+            .pipeline()
+            .write("first")
+            .addListener(_ -> {
+              var _ = channel.pipeline().write("second");
+            });
+    channel.flush();
+    channel.flush();
+    channel.flush();
+
+    assertThat(events).hasSize(2);
+    assertThat(channel.outboundMessages()).containsExactly("first", "second");
+  }
+
+  @Test
   void pausesReadsAndThenClosesAsOverflowGrows() {
     var overflowBytes = new AtomicLong();
     var channel = new EmbeddedChannel(new ReadLimiter(overflowBytes::get));
