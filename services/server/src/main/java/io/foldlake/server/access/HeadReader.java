@@ -24,6 +24,9 @@ final class HeadReader<T> {
   /** Keeps the reads of all busy owners together at about 3,000 a second. */
   private static final long INTERVAL_NANOS_PER_OWNER = 333_000;
 
+  /** The limit of the interval with few owners, where a shorter one costs much and gains little. */
+  private static final long SMALL_TABLE_INTERVAL_NANOS = 2_000_000;
+
   private final Scheduler scheduler;
   private final Supplier<T> read;
   private final IntSupplier ownerCount;
@@ -111,7 +114,7 @@ final class HeadReader<T> {
         Math.clamp(
             (long) (factor * intervalNanos),
             MIN_INTERVAL_NANOS,
-            INTERVAL_NANOS_PER_OWNER * Math.max(1, ownerCount.getAsInt()));
+            Math.max(SMALL_TABLE_INTERVAL_NANOS, INTERVAL_NANOS_PER_OWNER * ownerCount.getAsInt()));
   }
 
   private void pauseUntil(long endNanos) {
