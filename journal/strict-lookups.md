@@ -10,7 +10,7 @@ A batch paused, read the table's state, loaded the head's manifest, and only the
 Three nodes with two processors each and an open-loop driver shared 4 cores of a 32-core virtual machine with a load average of 70 to 120.
 The table had 1 million rows of 14 columns in 256 buckets on two owners, and 5 commits of 500 rows a second. 64 Java clients drew 80% of their keys from 1.3%
 of the rows, and checked each reply's snapshot and one column. CPU is thread time without compilation, above that of the writer alone, after 35 to 50 s of warm-up.
-**The same work varied by up to 40% between windows**, so only large differences count. Neither `host` nor `dunmore` was run.
+**The same work varied by up to 40% between windows**, so only large differences count. The final build ran neither `host` nor `dunmore`.
 
 ## Changes
 
@@ -24,6 +24,23 @@ of the rows, and checked each reply's snapshot and one column. CPU is thread tim
 | Before | 171; 6.4, 46 | 623; 1.3, 9.8 |
 | Change 1 | 210; 3.4, 35 | 706; 1.4, 10.5 |
 | Both, with keys searched on arrival | 204; 2.6, 23 | 505; 0.9, 7.7 |
+
+Those builds read the head up to every 0.67 ms. The limit is now at least 2 ms. Three alternating pairs on fresh clusters; the later build also has unflushed files:
+
+| Build | Lookups a second | µs a lookup | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| Before | 6,000 | 128, 133, 144 | 6.0, 7.4, 6.4 | 27, 36, 35 |
+| After | 6,000 | 164, 161, 177 | 3.6, 3.9, 4.0 | 21, 32, 49 |
+| Before | 1,200 | 571, 435, 654 | 1.6, 1.4, 1.9 | 16, 17, 12 |
+| After | 1,200 | 573, 548, 555 | 1.1, 1.6, 1.8 | 8.8, 12, 10.5 |
+
+**With two owners at 6,000 a second, the median fell by 42% and the CPU time rose by 24%**, probably because the head is read more often.
+With dozens of owners, the interval is as before.
+
+3. **No empty flush under TLS.** In a profile of `dunmore` with change 1, HTTP/2's flush after each read took 2.1% of all CPU time, mostly to encrypt an empty buffer.
+   `EmptyFlushFilter` cut that step from 7.1% to 1.9% of the Flight event loops, in one local profile each. The total was within the noise.
+
+The same profile had 11% in the analysts' scans, whose [filter](scan-path.md#filters-on-packed-codes) is now cheaper.
 
 ## Where the time goes
 
@@ -52,14 +69,14 @@ over that of the commit threads, which cancels some of the machine's noise.
 | The reader writes to the coordinator's socket itself | 4.2, 4.4, 4.4 | 4.6, 2.7, 5.4 |
 | Keys searched after the read | 4.5, 4.8, 4.6 | 4.3, 4.0, 4.7 |
 | Those three together | 4.3, 4.4, 4.7 | 4.7, 5.1, 4.6 |
-| Reads at most 0.67 ms apart, as kept for two owners | 3.3, 5.3, 4.8 | 10.1, 3.2, 4.6 |
+| Reads at most 0.67 ms apart | 3.3, 5.3, 4.8 | 10.1, 3.2, 4.6 |
 | Reads at most 4 ms apart | 3.7, 3.7, 4.0 | 7.5, 6.7, 6.0 |
 
 - I expected fewer thread hand-offs to save a fifth. They only moved the time between threads, and were not kept.
 - At 900 lookups a second and 16 ms between reads, as an owner of `dunmore` has them, searching after the read gave 1.2 against 1.5 and 1.4. That is one window
   against two, but it also never repeats a search when the head has moved, so it was kept.
 - The first rule shrank the interval after every read without overlap. At that rate, it stayed short in three of eight windows. Now only a useless pause shrinks it.
-- Only the number of reads matters. It stays at 3,000 a second for a table, which is an estimated 25 µs a lookup at 20,000 lookups a second.
+- Only the number of reads matters. A table has at most 3,000 a second, and `host` 2,000, which is an estimated 17 µs for each of its lookups.
 
 ## Batches
 
