@@ -25,3 +25,26 @@ Alternatives that were considered and not built:
 
 - **Slots for each owner,** against silent owners. A table with several owners would hold the slots of the healthy ones. A timeout of the slot needs no knowledge of the cause.
 - **Exact fair queuing.** A table's cost grows with its group, and so with its wait. Among 500 tables, one with ten times the cost would wait for ten cycles, so the delay is capped.
+
+## The interval
+
+The same 80 commits a second gave 5 or 40 snapshots, because a short group made the next one short. Now the interval is eight times a round's duration for each owner.
+A group closes earlier if none of its commits arrived during the previous round and it is as large as that group, so the groups of scheduled writers never shrink by this rule.
+It also closes 12 ms after a writer of the previous group returns, if no writer pipelines. `CommitQueueTest` models both.
+
+## Fixed costs
+
+At 500 tables the cluster made 1,100 polls, 820 table reads and 130 session starts a second. Idle polls are now held longer, check the term in the heartbeats' view,
+and keep their sessions. Concurrent head updates share a log entry. The interval and these changes were measured only together, on eight cores of an idle machine, alternately:
+`--profile host --nodes 3 --memory 3g --rows 1000000 --rate 20000 --writers 4 --readers 1 --lookup-rate 0 --side-tables 400 --warmup 25 --duration 20`.
+
+| | Before | After |
+|---|---|---|
+| Server cores | 5.83, 4.57, 5.39 | 4.32, 4.90, 4.45 |
+| CPU for a snapshot, ms; the target is 5 | 11.2, 9.4, 11.1 | 8.9, 10.1, 9.2 |
+| Messages for a snapshot | 14.6, 13.3, 13.2 | 10.3, 10.1, 10.3 |
+| The busy table's snapshots a second | 39.6, 5.0, 5.0 | 5.0, 5.0, 5.0 |
+| Its delivery p50, ms | 39, 130, 143 | 132, 139, 134 |
+| The small tables' delivery p99, ms | 67, 55, 104 | 54, 75, 57 |
+
+The first old run fell into the fast mode, which has the lower median latency and the highest cost. The new rule gives that mode up.

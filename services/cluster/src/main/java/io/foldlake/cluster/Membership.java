@@ -1,5 +1,6 @@
 package io.foldlake.cluster;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -22,6 +23,11 @@ public interface Membership {
    * view is empty.
    */
   long getClusterTimeMillis();
+
+  /** Returns whether a coordinator leader has answered a heartbeat within {@code duration}. */
+  default boolean hasReachedLeaderWithin(Duration duration) {
+    return false;
+  }
 
   /** Calls {@code listener}, which must not block, after each change of the view. */
   void addViewListener(Consumer<ClusterView> listener);

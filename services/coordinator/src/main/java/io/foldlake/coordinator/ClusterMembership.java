@@ -102,7 +102,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     return true;
   }
 
-  /** Returns whether a coordinator leader has answered a heartbeat within {@code duration}. */
+  @Override
   public boolean hasReachedLeaderWithin(Duration duration) {
     return viewVersion != ViewDelta.NO_VERSION
         && client.getScheduler().getNanoTime() - answeredAtNanos <= duration.toNanos();

@@ -54,6 +54,7 @@ public final class CoordinatorClient implements Coordinator {
   private final TreeSet<Long> pendingSequences = new TreeSet<>();
   private final LinkedHashMap<TableKey, SharedRead<TableState>> tableReaders =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final HeadUpdateBatcher headUpdates = new HeadUpdateBatcher(this::submitCommand);
   private long nextSequence;
   private volatile Consumer<@Nullable String> catalogWriter = _ -> {};
   private volatile boolean hasSeenOpenCatalog;
@@ -283,7 +284,7 @@ public final class CoordinatorClient implements Coordinator {
       String manifestName,
       long minimumEpoch,
       @Nullable Long expectedRenameCount) {
-    return updateTable(
+    return headUpdates.updateHead(
         new Command.UpdateHead(
             tableId, term, snapshotId, manifestName, minimumEpoch, expectedRenameCount));
   }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RaiseTerm.class),
   @JsonSubTypes.Type(Command.SuspendTable.class),
   @JsonSubTypes.Type(Command.UpdateHead.class),
+  @JsonSubTypes.Type(Command.UpdateHeads.class),
   @JsonSubTypes.Type(Command.RaiseFloors.class),
   @JsonSubTypes.Type(Command.RaiseTimestampFloor.class),
   @JsonSubTypes.Type(Command.AdvanceCollectionEpoch.class),
@@ -158,6 +159,9 @@ public sealed interface Command {
       this(tableId, term, snapshotId, manifestName, minimumEpoch, null);
     }
   }
+
+  /** Applies {@code updates} in order, each with its own condition and outcome. */
+  record UpdateHeads(List<UpdateHead> updates) implements Command {}
 
   record RaiseTimestampFloor(String tableId, long term, long timestampFloor)
       implements TableCommand {}

@@ -99,6 +99,11 @@ public final class CoordinatorState {
           viewVersion = Math.max(viewVersion, table.getAssignedVersion());
           yield outcome;
         }
+        case Command.UpdateHeads(var updates) ->
+            Outcome.createBatch(
+                updates.stream()
+                    .map(update -> applyCommand(new LogEntry(entry.timeMillis(), null, update)))
+                    .toList());
         case Command.CreateTable command ->
             addTable(
                 TableRecord.createTable(

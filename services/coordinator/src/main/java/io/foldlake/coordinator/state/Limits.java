@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounds of the coordinator state. */
 public final class Limits {
+  public static final int MAX_HEAD_UPDATE_COUNT = 32;
   static final int MAX_NAME_LENGTH = 1024;
   static final int MAX_DEFINITION_BYTES = 1 << 20;
   static final int MAX_CATALOG_BYTES = 32 << 20;
@@ -36,6 +37,10 @@ public final class Limits {
       case Command.ForgetDroppedTable forget -> checkName("tableId", forget.tableId());
       case Command.RaiseTerm raise -> checkName("committerNodeId", raise.committerNodeId());
       case Command.UpdateHead update -> checkName("manifestName", update.manifestName());
+      case Command.UpdateHeads(var updates) -> {
+        checkLimit("updateCount", updates.size(), MAX_HEAD_UPDATE_COUNT);
+        updates.forEach(Limits::checkCommand);
+      }
       case Command.SetConsumer set -> checkName("consumerName", set.consumerName());
       case Command.DeleteConsumer delete -> checkName("consumerName", delete.consumerName());
       case Command.SetPin set -> checkName("pinId", set.pinId());

@@ -85,6 +85,42 @@ class CoordinatorStateTest {
   }
 
   @Test
+  void givesEachHeadUpdateOfBatchItsOwnOutcome() {
+    applyCommand(new Command.CreateTable("other", "other", new byte[0], false));
+    var update = new Command.UpdateHead(TABLE_ID, 1, 11, "m11", 0);
+    var batch =
+        new Command.UpdateHeads(
+            List.of(
+                new Command.UpdateHead("dropped", 1, 1, "x", 0),
+                new Command.UpdateHead(TABLE_ID, 0, 11, "fenced", 0),
+                update,
+                new Command.UpdateHead(TABLE_ID, 1, 11, "late", 0),
+                new Command.UpdateHead("other", 0, 1, "o1", 0)));
+    var requestId = new RequestId(1, 0, 0, state.getVersion());
+    List<String> expected =
+        List.of("TABLE_NOT_FOUND", "false m10", "true m11", "false m11", "true o1");
+
+    assertThat(describeUpdates(applyRequest(requestId, batch))).isEqualTo(expected);
+    assertThat(
+            describeUpdates(
+                applyCommand(
+                    new Command.UpdateHeads(
+                        List.of(new Command.UpdateHead("other", 0, 2, "o2", 0), update)))))
+        .containsExactly("true o2", "false m11");
+    state.restoreSnapshot(state.encodeSnapshot());
+    assertThat(describeUpdates(applyRequest(requestId, batch))).isEqualTo(expected);
+  }
+
+  private static List<String> describeUpdates(Outcome batch) {
+    return batch.updateOutcomes().stream()
+        .map(outcome ->
+            outcome.table() == null
+                ? String.valueOf(outcome.errorCode())
+                : outcome.isApplied() + " " + outcome.table().headManifest())
+        .toList();
+  }
+
+  @Test
   void limitsFloorsByHeadPinsAndConsumers() {
     applyCommand(new Command.SetPin(TABLE_ID, "scan", 6, 1_000));
     applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 2, null));

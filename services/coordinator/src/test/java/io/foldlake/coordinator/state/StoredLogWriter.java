@@ -123,6 +123,11 @@ class StoredLogWriter {
           new Command.UpdateHead(TABLE_ID, 1, snapshotId, "m" + snapshotId, snapshotId, 1L));
       applyCommand(new Command.AdvanceCollectionEpoch(TABLE_ID, 1, 2));
     }
+    applyCommand(
+        new Command.UpdateHeads(
+            List.of(
+                new Command.UpdateHead(TABLE_ID, 1, 5, "m5", 5),
+                new Command.UpdateHead("dropped", 1, 1, "m1", 0))));
     applyCommand(new Command.RaiseTimestampFloor(TABLE_ID, 1, 950));
     applyCommand(new Command.RaiseFloors(TABLE_ID, 1, 2, 1, 1));
     applyCommand(new Command.CreateTag(TABLE_ID, "kept", 3, 0L, "orders"));

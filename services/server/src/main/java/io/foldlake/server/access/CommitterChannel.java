@@ -41,8 +41,9 @@ final class CommitterChannel {
   private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
+  private static final Duration POLL_RESPONSE_TIMEOUT = Duration.ofMillis(1300);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
+  private static final long STATE_READ_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ServerContext context;
@@ -56,6 +57,7 @@ final class CommitterChannel {
   private boolean isRunning;
   private volatile boolean isClosed;
   private volatile long lastUseNanos;
+  private volatile long lastStateReadNanos;
   private volatile List<String> bucketOwners = List.of();
   private volatile RoutingHints hints = RoutingHints.NONE;
   private volatile int ownerCount;
@@ -209,6 +211,7 @@ final class CommitterChannel {
           ErrorCode.TEMPORARILY_REFUSED, "the gateway closed table=" + table.tableName());
     }
     TableState state = context.coordinator().getTable(table.tableId());
+    lastStateReadNanos = scheduler.getNanoTime();
     head.observeState(state);
     return state;
   }
@@ -314,6 +317,7 @@ final class CommitterChannel {
             current.outcomeCount,
             head.getSnapshotId(),
             current.assignmentVersion,
+            openChannels.getPollHoldMillis(),
             head.getReaderCount(),
             // After a recovery, a pushed id can name another definition than the cached one.
             isFollowingHead() ? head.requestVersions() : Long.MAX_VALUE);
@@ -323,7 +327,7 @@ final class CommitterChannel {
                 current.nodeId,
                 CommitterProtocol.POLL,
                 request,
-                extendTimeout(current, POLL_TIMEOUT))
+                extendTimeout(current, POLL_RESPONSE_TIMEOUT.plusMillis(request.holdMillis())))
             .copy();
     synchronized (this) {
       current.poll = poll;
@@ -367,8 +371,7 @@ final class CommitterChannel {
         response.outcomes().isEmpty()
             && response.snapshotId() <= request.snapshotId()
             && response.assignmentVersion() == request.assignmentVersion();
-    // Silence can also mean that the committer is deposed and cut off together with this gateway.
-    if (response.isClosed() || (isEmpty && readState().term() > current.opened.term())) {
+    if (response.isClosed() || (isEmpty && hasTermEnded(current))) {
       return false;
     }
     synchronized (this) {
@@ -380,6 +383,21 @@ final class CommitterChannel {
       }
     }
     return true;
+  }
+
+  /**
+   * Silence can also mean that the committer is deposed and cut off together with this gateway. The
+   * node's heartbeats show the terms of all tables, so the table's own record is rarely read.
+   */
+  private boolean hasTermEnded(Session current) {
+    TableAssignment assignment = context.membership().getView().tables().get(table.tableId());
+    boolean isTermInCurrentView =
+        assignment != null
+            && assignment.term() == current.opened.term()
+            && context.membership().hasReachedLeaderWithin(CommitterProtocol.POLL_HOLD_TIME);
+    return (!isTermInCurrentView
+            || scheduler.getNanoTime() - lastStateReadNanos >= STATE_READ_INTERVAL_NANOS)
+        && readState().term() > current.opened.term();
   }
 
   /** The end of a session loses its commits, and with them the work of all owners in that round. */

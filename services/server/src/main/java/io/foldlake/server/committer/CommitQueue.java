@@ -3,31 +3,59 @@ package io.foldlake.server.committer;
 import io.foldlake.server.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Receives submitted commits and decides when the next group closes. A group closes at once on an
- * idle table, when arrivals pause (the writers are waiting for their answers), and otherwise once
- * per {@link #GROUP_INTERVAL_NANOS}.
+ * Receives submitted commits and decides when the next group closes: one interval after the
+ * previous group, or earlier once its writers are waiting for their answers. The interval is
+ * proportional to the measured cost of a snapshot. See journal/many-tables.md.
  */
 final class CommitQueue {
+  /** The longest interval. */
   static final long GROUP_INTERVAL_NANOS = ServerSettings.GROUP_INTERVAL.toNanos();
 
+  private static final int INTERVAL_TO_COST_RATIO = 8;
+  private static final int COST_SMOOTHING_ROUND_COUNT = 4;
   private static final long QUIET_NANOS = Duration.ofMillis(12).toNanos();
-  private static final long LOADED_QUIET_NANOS = Duration.ofMillis(80).toNanos();
-  private static final int LINGER_MILLIS = 2;
-  private static final int LOADED_LINGER_MILLIS = 50;
+  private static final long MIN_LINGER_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int LINGERS_PER_INTERVAL = 4;
   private static final int LOADED_COMMIT_COUNT = 8;
 
   private final long overlapIntervalNanos;
   private final long minFullGroupBytes;
+
   private List<PendingCommit> arrivals = new ArrayList<>();
+  private ArrivalPattern current = new ArrivalPattern();
+  private ArrivalPattern previous = new ArrivalPattern();
   private long arrivedBytes;
   private long lastArrivalNanos;
   private long lastCloseNanos;
-  private int lastArrivalCount;
+  private long intervalNanos;
+  private boolean isPreviousAnswered = true;
   private boolean isLoaded;
   private boolean isClosed;
+
+  /** What the commits of one group show about their writers. */
+  private static final class ArrivalPattern {
+    final Set<String> writerIds = new HashSet<>();
+    int commitCount;
+
+    /** A client can use no writer id, or a new one for each commit. */
+    boolean hasUnknownWriter;
+
+    /** Whether a writer sent a commit before its previous one was answered. */
+    boolean isPipelined;
+
+    /** Whether a commit arrived before the previous group was answered. */
+    boolean overlapsPrevious;
+
+    /** Whether a writer of the previous group sent a commit after its answer, and when. */
+    boolean hasRecurringWriter;
+
+    long lastRecurrenceNanos;
+  }
 
   /** What a submission means for the committer, which sleeps until the group closes. */
   enum Arrival {
@@ -50,11 +78,43 @@ final class CommitQueue {
     }
     boolean wasEmpty = arrivals.isEmpty();
     arrivals.addAll(commits);
-    commits.forEach(commit -> arrivedBytes += commit.getDescriptor().sizeBytes());
+    commits.forEach(commit -> recordArrival(commit, nowNanos));
     lastArrivalNanos = nowNanos;
     return wasEmpty || arrivedBytes >= minFullGroupBytes
         ? Arrival.ADVANCES_CLOSE
         : Arrival.JOINS_GROUP;
+  }
+
+  private void recordArrival(PendingCommit commit, long nowNanos) {
+    String writerId = commit.getDescriptor().writerId();
+    boolean isUnknown = writerId == null || commit.getDescriptor().sequence() <= 1;
+    boolean isInPrevious = previous.writerIds.contains(writerId);
+    arrivedBytes += commit.getDescriptor().sizeBytes();
+    current.commitCount++;
+    current.hasUnknownWriter |= isUnknown;
+    current.isPipelined |= writerId != null && !current.writerIds.add(writerId);
+    if (!isPreviousAnswered) {
+      current.overlapsPrevious = true;
+      current.isPipelined |= isInPrevious;
+    } else if (isInPrevious || (isUnknown && previous.hasUnknownWriter)) {
+      current.hasRecurringWriter = true;
+      current.lastRecurrenceNanos = nowNanos;
+    }
+  }
+
+  /** {@code costNanos} is the duration of a published round, times the owners that it called. */
+  synchronized void recordCost(long costNanos) {
+    // The bound lets the interval recover quickly from one stalled round.
+    long targetNanos = Math.min(INTERVAL_TO_COST_RATIO * costNanos, 2 * GROUP_INTERVAL_NANOS);
+    intervalNanos =
+        Math.min(
+            intervalNanos + (targetNanos - intervalNanos) / COST_SMOOTHING_ROUND_COUNT,
+            GROUP_INTERVAL_NANOS);
+  }
+
+  /** Records that no group is in flight any more. */
+  synchronized void recordAnswers() {
+    isPreviousAnswered = true;
   }
 
   /**
@@ -62,14 +122,19 @@ final class CommitQueue {
    * before the group closes.
    */
   synchronized int getLingerMillis(long nowNanos) {
-    long remainingMillis =
-        Duration.ofNanos(lastCloseNanos + GROUP_INTERVAL_NANOS - nowNanos).toMillis() - 4;
-    if (!isLoaded) {
-      return LINGER_MILLIS;
+    long lingerNanos = MIN_LINGER_NANOS;
+    if (isLoaded) {
+      long remainingNanos = lastCloseNanos + intervalNanos - nowNanos - 2 * MIN_LINGER_NANOS;
+      lingerNanos =
+          remainingNanos < MIN_LINGER_NANOS
+              ? getLoadedLingerNanos() / 2
+              : Math.min(remainingNanos, getLoadedLingerNanos());
     }
-    return remainingMillis < LINGER_MILLIS
-        ? LOADED_LINGER_MILLIS / 2
-        : (int) Math.min(remainingMillis, LOADED_LINGER_MILLIS);
+    return (int) Duration.ofNanos(lingerNanos).toMillis();
+  }
+
+  private long getLoadedLingerNanos() {
+    return intervalNanos / LINGERS_PER_INTERVAL;
   }
 
   /**
@@ -80,12 +145,23 @@ final class CommitQueue {
     if (arrivals.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (lastArrivalCount <= 1 || arrivedBytes >= maxGroupBytes) {
+    if (arrivedBytes >= maxGroupBytes) {
       return 0;
     }
-    return Math.min(
-        lastCloseNanos + GROUP_INTERVAL_NANOS - nowNanos,
-        lastArrivalNanos + (isLoaded ? LOADED_QUIET_NANOS : QUIET_NANOS) - nowNanos);
+    return Math.min(lastCloseNanos + intervalNanos - nowNanos, getNanosUntilWritersWait(nowNanos));
+  }
+
+  /** Returns the time from which a longer pause is expected to gather nothing. */
+  private long getNanosUntilWritersWait(long nowNanos) {
+    long quietNanos = QUIET_NANOS + (isLoaded ? getLoadedLingerNanos() * 4 / 3 : 0);
+    boolean isPipelined = previous.isPipelined || current.isPipelined;
+    // Writers that send on a schedule can meet this too, but it never lets their groups shrink.
+    if (!current.overlapsPrevious && current.commitCount >= previous.commitCount) {
+      return isPipelined && previous.commitCount > 1 ? lastArrivalNanos + quietNanos - nowNanos : 0;
+    }
+    return current.hasRecurringWriter && !isPipelined
+        ? current.lastRecurrenceNanos + quietNanos - nowNanos
+        : Long.MAX_VALUE;
   }
 
   /**
@@ -103,9 +179,10 @@ final class CommitQueue {
     List<PendingCommit> commits = arrivals;
     if (!commits.isEmpty()) {
       isLoaded =
-          commits.size() >= LOADED_COMMIT_COUNT
-              && nowNanos - lastCloseNanos >= GROUP_INTERVAL_NANOS;
-      lastArrivalCount = commits.size();
+          commits.size() >= LOADED_COMMIT_COUNT && nowNanos - lastCloseNanos >= intervalNanos;
+      previous = current;
+      current = new ArrivalPattern();
+      isPreviousAnswered = false;
       lastCloseNanos = nowNanos;
       arrivals = new ArrayList<>();
       arrivedBytes = 0;

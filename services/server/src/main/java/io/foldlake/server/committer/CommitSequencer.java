@@ -242,7 +242,9 @@ final class CommitSequencer {
 
   /** Ends the round of a group. Its unresolved commits stay pending. */
   void finishGroup(CommitGroup group, boolean isPublished) {
-    roundCount--;
+    if (--roundCount == 0) {
+      queue.recordAnswers();
+    }
     group.getCommits().forEach(commit -> commit.setInRound(false));
     hasLastRoundFailed = !isPublished && !group.getCommits().isEmpty();
     hasBacklog =
@@ -251,6 +253,11 @@ final class CommitSequencer {
             || !group.getCommits().stream().allMatch(PendingCommit::isResolved);
     pendingReviewNanos = group.getCloseNanos() + (hasBacklog ? 0 : RETRY_INTERVAL_NANOS);
     pendingCommits.removeIf(PendingCommit::isResolved);
+  }
+
+  /** See {@link CommitQueue#recordCost}. */
+  void recordCost(long costNanos) {
+    queue.recordCost(costNanos);
   }
 
   void acknowledgeGroup(CommitGroup group, long snapshotId) {

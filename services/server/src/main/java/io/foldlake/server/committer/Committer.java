@@ -337,7 +337,13 @@ final class Committer {
       head =
           base == null
               ? null
-              : finishRound(base, group, awaitResult(base, () -> pipeline.pollOldestRound(base)));
+              : finishRound(
+                  base,
+                  group,
+                  awaitResult(
+                      base,
+                      PrepareRound.CHECK_INTERVAL.toNanos(),
+                      () -> pipeline.pollOldestRound(base, schedulers.rounds().hasWaitingTasks())));
       pipeline.removeOldestRound();
       sequencer.finishGroup(group, head != null);
       if (head != null && pipeline.getRoundCount() > 0) {
@@ -407,7 +413,8 @@ final class Committer {
   }
 
   /** Waits for a step of the oldest round, and starts the rounds that become due meanwhile. */
-  private <T> T awaitResult(Snapshot head, Supplier<@Nullable T> pollResult) {
+  private <T> T awaitResult(
+      Snapshot head, long checkIntervalNanos, Supplier<@Nullable T> pollResult) {
     while (true) {
       CompletableFuture<Void> signal = term.getWakeup().renewSignal();
       T result = pollResult.get();
@@ -419,8 +426,7 @@ final class Committer {
       if (waitNanos <= 0) {
         startRound(head);
       } else {
-        scheduler.await(
-            signal, Duration.ofNanos(Math.min(waitNanos, PrepareRound.CHECK_INTERVAL.toNanos())));
+        scheduler.await(signal, Duration.ofNanos(Math.min(waitNanos, checkIntervalNanos)));
       }
     }
   }
@@ -476,13 +482,19 @@ final class Committer {
             head, delta, group.getCommits(), group.findRequiredRenameCount(), timer);
     var _ = publication.whenComplete((_, _) -> term.wakeCommitter());
     SnapshotPublisher.Outcome outcome =
-        awaitResult(head, () -> publication.isDone() ? Futures.join(publication) : null);
+        awaitResult(
+            head, MAX_WAIT_NANOS, () -> publication.isDone() ? Futures.join(publication) : null);
     switch (outcome) {
       case SnapshotPublisher.Published(Snapshot snapshot, TableState state) -> {
         areOwnersChosen = true;
         maintenance.recordHead(state, snapshot);
         sessions.pushSnapshot(snapshot, prepared.changelogFiles(), assignment);
         sequencer.acknowledgeGroup(group, snapshot.getSnapshotId());
+        if (!group.getBuckets().isEmpty()) {
+          sequencer.recordCost(
+              (scheduler.getNanoTime() - group.getCloseNanos())
+                  * pipeline.countOwners(group.getBuckets()));
+        }
         pipeline.recordPublication(group);
         assignment.recordPublication(group);
         counters.addCount("commits", group.getCommits().size());

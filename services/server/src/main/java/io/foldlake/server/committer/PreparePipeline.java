@@ -235,7 +235,7 @@ final class PreparePipeline {
     rounds.addLast(round);
   }
 
-  private int countOwners(BitSet buckets) {
+  int countOwners(BitSet buckets) {
     return (int)
         assignment.getBucketsByOwner().values().stream().filter(buckets::intersects).count();
   }
@@ -294,7 +294,7 @@ final class PreparePipeline {
   }
 
   /** Returns the outcome of the oldest round on {@code head}, or null while it has none. */
-  @Nullable PrepareOutcome pollOldestRound(Snapshot head) {
+  @Nullable PrepareOutcome pollOldestRound(Snapshot head, boolean isNodeOverloaded) {
     if (vote != null) {
       PrepareOutcome outcome = vote.round().pollOutcome(term.isStopping());
       if (!(outcome instanceof PrepareOutcome.Prepared)) {
@@ -312,7 +312,8 @@ final class PreparePipeline {
     hasRepeatedCalls |= prepare.hasRepeatedCalls();
     if (outcome instanceof PrepareOutcome.Prepared) {
       long prepareNanos = context.scheduler().getNanoTime() - round.group().getCloseNanos();
-      assignment.recordPrepareTime(prepareNanos);
+      // More owners make each snapshot more expensive, which an overloaded node cannot afford.
+      assignment.recordPrepareTime(isNodeOverloaded ? 0 : prepareNanos);
       counters.addCount("prepare_us", prepareNanos / 1000);
     }
     return outcome;

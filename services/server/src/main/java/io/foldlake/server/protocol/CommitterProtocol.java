@@ -42,7 +42,7 @@ public final class CommitterProtocol {
   public static final RpcMethod<AuditRequest, TableAudit> AUDIT =
       new RpcMethod<>("committer.audit", AuditRequest.class, TableAudit.class);
 
-  /** How long a poll is held when there is nothing to report. */
+  /** The shortest time for which a poll is held when there is nothing to report. */
   public static final Duration POLL_HOLD_TIME = Duration.ofMillis(700);
 
   private CommitterProtocol() {}
@@ -235,6 +235,7 @@ public final class CommitterProtocol {
       long outcomeCount,
       long snapshotId,
       long assignmentVersion,
+      long holdMillis,
       int readerCount,
       long versionsSnapshotId) {}
 

@@ -81,7 +81,7 @@ class ManyTablesScenarioTest {
   }
 
   @Test
-  void boundsRounds() {
+  void boundsRoundsAndCombinesTheirHeadUpdates() {
     runScenario(
         Map.of(),
         scenario -> {
@@ -97,9 +97,11 @@ class ManyTablesScenarioTest {
           scenario.sleepSeconds(3);
 
           assertThat(heldCount).as("32 rounds on each of four nodes with two cores").hasValue(128);
-
+          long firstVersion = cluster.getLogGroup().getState().getVersion();
           release.complete(null);
           commits.join();
+          assertThat(cluster.getLogGroup().getState().getVersion() - firstVersion)
+              .isLessThan(TABLE_COUNT / 2);
         });
   }
 
