@@ -163,4 +163,3 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Figures on one machine before 0.1.0](earlier-performance.md)
 - [Figures on many machines before 0.1.0](earlier-scale.md)
 
-[withdrawn-drafts.md](withdrawn-drafts.md) names the commits of unfinished designs.

@@ -6,3 +6,41 @@
 what are the delivery latency and the CPU cost of `dunmore` with 16 subtasks a reader, and which stage and which code dominate them?
 
 The cluster is the one that the targets name: 60 two-core servers and 12 four-core drivers. A smaller one would change the number of owners that a round waits for.
+
+## First cluster
+
+The servers ran ce00e87d with the first version of parallel readers, before unflushed files and standbys. The hosts were busier than for 0.1.0:
+over 48 s, the median server lost 5% of its CPU to its host, and five lost 30 to 44%. Drivers lost up to 45%. The load took 530 s.
+
+| Run | Seconds | Changes/s | Changes per CPU-second, with and without analysts | Commit p50, p99 | Delivery p99 | Lookup p99 | Bytes written | Verified |
+|---|---|---|---|---|---|---|---|---|
+| Directly after the load | 300 | 327,023 | 12,808; 29,655 | 68, 97 s | 149 s | 10 s | 3,263 | No: a scan timed out |
+| On the same table | 180 | 389,638 | 15,474; 27,603 | 0.40, 6.2 s | 262 s | 1.5 s | 1,872 | Yes |
+
+A profiler ran on a quarter to a half of the machines for 40 to 45 s of each run. A third run only served thread dumps. Together they took 130 core-hours.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A live owner with a slow disk stops the table | One disk took 20 ms a read where the others took 1 to 3. Its applies took 1 to 8 s, and once 78 s, while it answered pings | Standbys and hedged prepares |
+| Readers stop on a starved driver | On 3 of 12 drivers a subtask made almost no progress until the traffic ended. Over 400 threads with one-row lookup replies queued at the client's fair decoding semaphore, where each hand-over costs a wake-up | Only large packed messages take a permit |
+| A load leaves work behind | 482 large merges wrote 184 GB in the first run, and 70 GB of row files were built again | None |
+| A table's new committer makes the old one a cold owner | The second run's first 15 s had applies of 1 to 6 s, mostly on that node | None |
+
+Wrong guesses about the readers: that the class of lagging streams starved them on the servers, and that a storm of health checks did.
+The third run had the fix of that storm, and the same drivers stopped.
+
+The steady state took 25 cores, in a flat profile:
+
+| Threads | Share | Largest parts |
+|---|---|---|
+| Commits | 29% | Key search 4.8, receiving puts 3.3, reading old rows 3.2, small merges 2.8 |
+| Flight's event loops | 21% | Flushes 8.8 |
+| Lookups and delivery | 13% | Lookup batches 8.9, delivery 2.4 |
+| Transport | 12% | |
+| Scans | 11% | Decoding and filtering 8 |
+| JIT compiler | 6% | |
+| Large merges; collector | 3%; 3% | |
+
+## Second question
+
+Do standbys, unflushed files and the client's fix remove these stalls at full size, and what do they cost there? One machine cannot reproduce a stolen CPU or 3 billion cold rows.
