@@ -104,6 +104,8 @@ class RetentionScenarioTest {
           for (int index = 1; index <= 10; index++) {
             scenario.commitRows(put(index, "a"));
           }
+          // An unflushed file outlives its changelog's expiry.
+          scenario.runTableTask(TableHandle::compactTable);
           SimulatedNode gateway = scenario.findOtherNode(scenario.findCommitter());
           Supplier<List<ByteBuffer>> fileRead =
               scenario.callTable(
