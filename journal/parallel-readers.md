@@ -66,7 +66,8 @@ Every stream pays for its masked rows, and all streams share a conversion. The l
 
 40 jobs of 16 subtasks cost 2 to 2.5 times the server CPU of whole-table readers here, against a target of 1.2. Jobs of 64 were not run. Of a profile at 208 ms a snapshot, flushing
 about 720 messages took 37 ms, of which system calls and TLS took 21. Preparing them took 12 ms, and conversions 9. So a message costs about 70 µs, and the kernel and TLS alone would give 1.2 times.
-The ratio falls with the rate: at 150,000 changes/s, a run with contiguous bucket ranges used 1.0 cores against 0.98, but with 3.4 snapshots a second against 5, and a delivery p99 of 3.8 s.
+The ratio falls with the rate. At 150,000 changes/s on four cores, contiguous bucket ranges used 1.3 cores against 0.86, with 3.5 snapshots a second against 5, and a delivery p99 of 1.8 s against 0.4.
+In another run it was 3.8 s, and the whole-table readers, whose process had only the C1 compiler, were still 16 s late from their start.
 In `dunmore` on 60 machines, conversions took 0.5% of the servers' CPU, changelog streams' own steps 1.4%, and all flushes, also those of lookups, 8.5%.
 
 Storing a batch for each group of buckets would remove the conversions, for [50% more time to write](packed-changelog.md#the-file) in every commit. It was not built.
