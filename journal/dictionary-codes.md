@@ -35,5 +35,18 @@ Thread CPU, ns a change. Old and new ran at the same time on two cores each, whi
 
 The engine takes a fifth less for large snapshots. For small ones, the difference is within the noise. Written bytes are equal.
 
+On a node, the noise exceeded the gain. These are alternating runs of `bench --profile peer --rows 16000000 --memory 8g --warmup 25 --duration 20`, with the driver on the same
+four cores, at load averages of 37 to 137. The gateway's threads do the same work in both builds, so they show the speed of the machine.
+
+| | Before | After |
+|---|---|---|
+| Changes per CPU-second | 262,074; 298,536; 306,613 | 268,105; 287,686; 389,444 |
+| CPU of the commit class over that of the gateway's threads | 5.7; 6.1; 6.6 | 4.6; 5.0; 5.0 |
+| JIT compiler, ms a second | 109; 109; 148 | 163; 157; 107 |
+
+The third run before the change fell behind, to 1.65 snapshots a second. The first run after it lacked the fix below. Stage by stage, two profiles give a node about 13%.
+**`peer` still needs 1.5 times the efficiency of 0.1.0, and this does not reach it.** What remains is spread: the compiler 16% of a short run, file writes 10%, receiving 9%,
+old rows from Parquet pages 8%, packing 9%, the key search 6% and merges 5%.
+
 **A wrong guess:** that the size of a range of codes is cheap enough to compute wherever it was before. The binary search for the end of a changelog batch
 took 2.5% of a node, until it stopped measuring the same rows again.

@@ -20,13 +20,15 @@ A node without the rows converts the file to Parquet in memory, so every reader 
 `bench --profile rehearsal --nodes 4 --memory 2g --rows 4000000 --rate 25000 --buckets 64 --writers 16 --readers 10 --warmup 45 --duration 30 --seed 7`, which has
 the full profile's load for each owner. Nodes and driver shared four cores of a machine with a load average of 40 to 160.
 
-| | Three objects (b37cecd8) | Unflushed files (d458832a) |
-|---|---|---|
-| Written bytes a change | 856 | 651 |
-| Changes per CPU-second | 18,539 | 21,805 |
-| Delivery p99, ms | 307 | 299 |
+| | Three objects (b37cecd8) | Unflushed files (d458832a) | Three objects, later | With [dictionary codes](dictionary-codes.md) too |
+|---|---|---|---|---|
+| Written bytes a change | 856 | 651 | 842 | 634 |
+| Changes per CPU-second | 18,539 | 21,805 | 27,623 | 26,280 |
+| Of that the JIT compiler, ms a snapshot | 71 | 66 | 44 | 54 |
+| Delivery p99, ms | 307 | 299 | 276 | 297 |
 
-The CPU figures are one pair with a profiler attached, and within the noise; a profile predicted 6%. `peer` has 80,000 changes a snapshot, which exceed the size limit.
+A quarter of the bytes are saved. **No gain in CPU was established**: the two pairs disagree, and a profile predicted only 6%. The first pair had a profiler attached,
+and the last build also has unrelated changes. `peer` has 80,000 changes a snapshot, which exceed the size limit.
 It wrote 163 and 162 bytes a change.
 
 ## Costs
