@@ -163,7 +163,14 @@ final class Gateway {
     // Streams ask for a report late, so its absence is a sign of overload, and not of a failure.
     boolean isAlive =
         nodeId != null && liveness.isAlive(nodeId, nowNanos - silenceNanos, !hasOverdueRequest);
-    if (healthCheck != null) {
+    if (!isUnresponsive
+        && bestAlternative == Health.HEALTHY
+        && nodeId != null
+        && liveness.isSuspected(nodeId, nowNanos - silenceNanos)
+        && silenceNanos > SILENCE_NANOS + timeout.getExtensionNanos(nowNanos)) {
+      // The committer has discarded its commits and moved its buckets, so waiting gains nothing.
+      cancelCalls("the gateway is silent, and the cluster suspects its node", timeout);
+    } else if (healthCheck != null) {
       long checkSilenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
       long probeSilenceNanos = probe.getSilenceNanos(nowNanos);
       if (!isUnresponsive && probe.canHaveQueuedData() && checkSilenceNanos > SILENCE_NANOS / 2) {
@@ -182,13 +189,7 @@ final class Gateway {
           && Math.min(silenceNanos, probeSilenceNanos)
               > (isAlive ? LIVE_NODE_SILENCE_NANOS : SILENCE_NANOS)
                   + timeout.getTimeoutNanos(nowNanos)) {
-        if (!isUnresponsive) {
-          timeout.recordSuspicion(nowNanos);
-        }
-        isUnresponsive = true;
-        calls.stream()
-            .filter(call -> !call.equals(healthCheck))
-            .forEach(call -> call.cancelCall(UNANSWERED_CHECK));
+        cancelCalls(UNANSWERED_CHECK, timeout);
       }
     } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
       calls.forEach(call -> call.cancelCall("the gateway cannot reach the coordinator"));
@@ -228,6 +229,17 @@ final class Gateway {
         && getSilenceNanos(nowNanos) > SILENCE_NANOS
         && (hasOverdueRequest(nowNanos)
             || (healthCheck != null && nowNanos - healthCheckNanos > SILENCE_NANOS / 2));
+  }
+
+  /** Marks the gateway as unresponsive, and keeps only its health check. */
+  private void cancelCalls(String reason, SuspicionTimeout timeout) {
+    if (!isUnresponsive) {
+      timeout.recordSuspicion(System.nanoTime());
+    }
+    isUnresponsive = true;
+    calls.stream()
+        .filter(call -> !call.equals(healthCheck))
+        .forEach(call -> call.cancelCall(reason));
   }
 
   /** Returns how long a call has waited without any answer from this gateway. */

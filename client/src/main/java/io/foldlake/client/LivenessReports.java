@@ -27,4 +27,11 @@ final class LivenessReports {
         ? !latest.suspectedNodeIds.contains(nodeId)
         : defaultValue;
   }
+
+  /** As {@link #isAlive}, for a report that finds the node suspected. */
+  synchronized boolean isSuspected(String nodeId, long sinceNanos) {
+    return latest != null
+        && latest.requestNanos - sinceNanos > 0
+        && latest.suspectedNodeIds.contains(nodeId);
+  }
 }

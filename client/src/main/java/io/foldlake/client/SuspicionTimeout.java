@@ -19,6 +19,11 @@ final class SuspicionTimeout {
     return MIN_NANOS << countDoublings(nowNanos);
   }
 
+  /** Returns the part of the timeout that recent suspicions have added. */
+  long getExtensionNanos(long nowNanos) {
+    return getTimeoutNanos(nowNanos) - MIN_NANOS;
+  }
+
   synchronized void recordSuspicion(long nowNanos) {
     doublingCount = Math.min(MAX_DOUBLING_COUNT, countDoublings(nowNanos) + 1);
     lastSuspicionNanos = nowNanos;

@@ -121,6 +121,25 @@ class ReadFailoverTest extends ScriptedClusterTest {
     }
   }
 
+  /** The gateway answers its health checks, so only the report of another one can end the wait. */
+  @Test
+  void leavesSilentGatewayThatTheClusterSuspects() {
+    AtomicReference<ScriptedCluster.FakeGateway> firstGateway = new AtomicReference<>();
+    cluster.script =
+        exchange -> {
+          if (firstGateway.compareAndSet(null, exchange.gateway)) {
+            cluster.suspectedNodeIds = List.of("n" + cluster.gateways.indexOf(exchange.gateway));
+            Thread.sleep(Long.MAX_VALUE);
+          }
+          sendSection(exchange, 0, "end_of_bucket", 0, new AtomicInteger());
+        };
+    List<Long> ids = new CopyOnWriteArrayList<>();
+    try (TableScanner scanner = table.openScanner(ScanRequest.ALL_ROWS.withBuckets(List.of(0)))) {
+      scanner.readBatchesInParallel(rows -> ids.addAll(getIds(rows)));
+    }
+    assertThat(ids).isEqualTo(createRange(0, 100));
+  }
+
   @Test
   void asksOtherGatewaysBeforeItLeavesLiveNode() {
     cluster.suspectedNodeIds = List.of();

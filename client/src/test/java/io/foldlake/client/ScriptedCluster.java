@@ -34,6 +34,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stock Flight servers behind proxies, with one table of one column. A test scripts their streams.
@@ -127,8 +128,8 @@ final class ScriptedCluster implements AutoCloseable {
   volatile List<Integer> commitGateways = List.of();
   volatile List<Map<String, Object>> relays = List.of();
 
-  /** By default, a gateway that is silent has failed. */
-  volatile List<String> suspectedNodeIds = List.of("n0", "n1", "n2", "n3");
+  /** Null omits the report, so that no gateway vouches for a silent one. */
+  volatile @Nullable List<String> suspectedNodeIds;
 
   private final BufferAllocator allocator = new RootAllocator();
   private final ExecutorService executor = Executors.newCachedThreadPool();

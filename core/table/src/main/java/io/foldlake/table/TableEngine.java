@@ -7,6 +7,7 @@ import io.foldlake.format.parquet.DataFile;
 import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.store.ObjectStore;
+import io.foldlake.table.compaction.Compaction;
 import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
 import io.foldlake.table.condition.ChunkVoter;
@@ -16,6 +17,7 @@ import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.files.StandbyPreloader;
 import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
@@ -201,11 +203,21 @@ public final class TableEngine {
    * install it. The result must be published whole or not at all.
    */
   public PrepareResult finishPrepare(PrepareBase base, List<PreparedChunk> chunks) {
+    return assembleResult(base, chunks, compactionManager.getFinishedCompactions());
+  }
+
+  /** Like {@link #finishPrepare}, for another node's buckets. It leaves all compactions pending. */
+  public PrepareResult finishSubstitutePrepare(PrepareBase base, List<PreparedChunk> chunks) {
+    return assembleResult(base, chunks, List.of());
+  }
+
+  private PrepareResult assembleResult(
+      PrepareBase base, List<PreparedChunk> chunks, List<Compaction> compactions) {
     List<ChunkOutput> outputs = chunks.stream().map(chunk -> ((Chunk) chunk).output()).toList();
     BucketAssembler assembler =
         new BucketAssembler(objects.scheduler(), positionStore, base.buckets(), base.epoch());
     return new PrepareResult(
-        assembler.assembleBuckets(outputs, compactionManager.getFinishedCompactions()),
+        assembler.assembleBuckets(outputs, compactions),
         outputs.stream().flatMap(output -> output.changelogFiles().stream()).toList());
   }
 
@@ -384,6 +396,10 @@ public final class TableEngine {
 
   public BucketPreloader createPreloader() {
     return new BucketPreloader(sliceStore);
+  }
+
+  public StandbyPreloader createStandbyPreloader() {
+    return new StandbyPreloader(sliceStore);
   }
 
   /** See {@link SliceStore#getDataFileBytes}. */

@@ -196,6 +196,16 @@ public final class DataFile {
     positionReader.preloadContent(isRarelyRead);
   }
 
+  /**
+   * Builds the row file, if the disk and the heap have ample room. It is deleted when the row file
+   * of another data file needs that room, unless {@link #preloadContent} was called since.
+   *
+   * @return whether the row file exists
+   */
+  public boolean preloadForStandby() {
+    return positionReader.preloadForStandby();
+  }
+
   /** Removes this file's content from the cache. The file stays readable. */
   public void releaseCache() {
     store.releaseCache();

@@ -186,6 +186,11 @@ public final class PageCache {
     return true;
   }
 
+  /** Returns the pinned bytes as a fraction of their limit. */
+  synchronized double getPinnedFraction() {
+    return 2.0 * pinnedBytes / capacityBytes;
+  }
+
   synchronized void unpinBytes(long sizeBytes) {
     pinnedBytes = pinnedBytes - sizeBytes;
     usedBytes -= sizeBytes;

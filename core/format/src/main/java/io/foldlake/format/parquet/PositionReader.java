@@ -157,10 +157,30 @@ final class PositionReader {
   /** As {@link DataFile#preloadContent}. */
   void preloadContent(boolean isRarelyRead) {
     claimRowFile();
+    if (rowFileEntry != null) {
+      rowFileEntry.isStandby = false;
+    }
     if (rowFileEntry != null && (isRarelyRead || !store.pageSection.requestAdmission())) {
       rowFileEntry.preloadFile();
     }
     store.loadAdmittedBlocks(isRarelyRead);
+  }
+
+  /** As {@link DataFile#preloadForStandby}. */
+  boolean preloadForStandby() {
+    claimRowFile();
+    if (rowFileEntry == null) {
+      return false;
+    }
+    rowFileEntry.isStandby = true;
+    if (rowFileEntry.getFile() == null) {
+      rowFileEntry.preloadFile();
+      if (rowFileEntry.getFile() == null) {
+        return false;
+      }
+      store.loadAdmittedBlocks(true);
+    }
+    return true;
   }
 
   void releaseRowFile() {

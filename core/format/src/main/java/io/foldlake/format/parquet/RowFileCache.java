@@ -48,6 +48,9 @@ final class RowFileCache {
   /** Above the file service's reserve, so that row files go before any commit is refused. */
   private static final long MAX_RESERVE_BYTES = 5L << 30;
 
+  /** A standby's copies leave this multiple of the reserve, so that they seldom have to yield. */
+  private static final double STANDBY_RESERVE_FACTOR = 1.5;
+
   private final PageCache pages;
   private final Disk disk;
   private final Scheduler scheduler;
@@ -76,6 +79,9 @@ final class RowFileCache {
     private int windowMissCount;
     private boolean isRequested;
     private boolean isReleased;
+
+    /** Whether the copy is kept only for a takeover, and so yields its space to other copies. */
+    volatile boolean isStandby;
 
     Entry(BlockStore store) {
       this.store = store;
@@ -132,6 +138,7 @@ final class RowFileCache {
         windowMissCount += rowCount;
         if (windowMissCount >= Math.max(MIN_MISS_COUNT, directory.rowCount() / ROWS_PER_MISS)) {
           isRequested = true;
+          isStandby = false;
           requestedEntries.add(this);
           if (builderCount < MAX_BUILDER_COUNT) {
             builderCount++;
@@ -224,18 +231,43 @@ final class RowFileCache {
   }
 
   private void buildEntry(Entry entry) {
-    boolean isBelowFileLimit;
-    synchronized (this) {
-      isBelowFileLimit = builtEntries.size() < maxFileCount;
-    }
-    if (readSpareBytes(1.1) <= entry.store.directory.decodedSizeBytes()) {
+    long sizeBytes = entry.store.directory.decodedSizeBytes();
+    // The margin keeps a copy from being deleted as soon as the disk's other content grows.
+    double reserveFactor = entry.isStandby ? STANDBY_RESERVE_FACTOR : 1.1;
+    if (readSpareBytes(reserveFactor) <= sizeBytes && !entry.isStandby) {
       files.deleteUnclaimedFiles();
     }
-    // The margin keeps a copy from being deleted as soon as the disk's other content grows.
-    boolean hasSpace =
-        isBelowFileLimit && readSpareBytes(1.1) > entry.store.directory.decodedSizeBytes();
+    long missingBytes = sizeBytes - readSpareBytes(reserveFactor);
+    boolean hasSpace;
+    synchronized (this) {
+      if (entry.isStandby) {
+        hasSpace = missingBytes < 0 && getUsedFraction() < 0.5;
+      } else {
+        hasSpace = removeStandbyFiles(missingBytes) < 0 && builtEntries.size() < maxFileCount;
+      }
+    }
     RowFileDirectory.Location location = files.allocateLocation(entry.store.fileName);
     installFile(entry, location, hasSpace ? buildFile(entry, location) : null);
+  }
+
+  /** Returns the fraction of their descriptors or their heap that the copies use, if larger. */
+  private double getUsedFraction() {
+    return Math.max((double) builtEntries.size() / maxFileCount, pages.getPinnedFraction());
+  }
+
+  /** Deletes copies of standbys while any resource is short. Returns the bytes still missing. */
+  private long removeStandbyFiles(long missingBytes) {
+    long remainingBytes = missingBytes;
+    for (Entry entry : List.copyOf(builtEntries)) {
+      if (remainingBytes < 0 && getUsedFraction() < 0.75) {
+        break;
+      }
+      if (entry.isStandby) {
+        remainingBytes -= requireNonNull(entry.file).index.getFileBytes();
+        entry.removeFile();
+      }
+    }
+    return remainingBytes;
   }
 
   private @Nullable RowFile buildFile(Entry entry, RowFileDirectory.Location location) {

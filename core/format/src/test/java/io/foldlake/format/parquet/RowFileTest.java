@@ -290,6 +290,23 @@ class RowFileTest {
     assertThat(cache.getUsedBytes()).isZero();
   }
 
+  @Test
+  void givesTheSpaceOfAStandbysCopyToAnOwnersCopy() throws IOException {
+    PageCache cache = createCache();
+    DataFile standbyFile = stored.openFile(cache);
+    assertThat(standbyFile.preloadForStandby()).isTrue();
+    Path standbyPath = findRowFile();
+    long reserveBytes = Math.min(new LocalDisk(directory).getCapacityBytes() / 6, 5L << 30);
+    freeBytes =
+        (long) (1.1 * reserveBytes) + sumFileBytes() / 2 + standbyFile.getDecodedSizeBytes();
+    assertThat(stored.openFile(cache).preloadForStandby()).isFalse();
+
+    stored.openFile(cache).preloadContent(true);
+    scheduler.advanceTime(Duration.ZERO);
+
+    assertThat(findRowFile()).isNotEqualTo(standbyPath);
+  }
+
   private long sumFileBytes() {
     return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
   }

@@ -27,6 +27,8 @@ public final class BucketPreloader {
   /** For each live file that was preloaded, whether it was as a rarely read one. */
   private Map<ObjectRef, Boolean> preloadedFiles = Map.of();
 
+  private volatile boolean exceedsCache;
+
   public BucketPreloader(SliceStore store) {
     this.store = store;
   }
@@ -46,6 +48,11 @@ public final class BucketPreloader {
     preloadedFiles = files;
   }
 
+  /** Returns whether the buckets of the last call need row files. Any thread can call it. */
+  public boolean exceedsCache() {
+    return exceedsCache;
+  }
+
   /** Returns the files that one bucket has to itself, and whether each is rarely read. */
   private Map<ObjectRef, Boolean> classifyFiles(
       TableSchema schema, Collection<BucketState> buckets) {
@@ -57,8 +64,8 @@ public final class BucketPreloader {
       }
     }
     // The page cache loads files into three quarters of its capacity.
-    long bucketBudgetBytes =
-        totalBytes <= capacityBytes / 4 * 3 ? Long.MAX_VALUE : capacityBytes / 2 / buckets.size();
+    exceedsCache = totalBytes > capacityBytes / 4 * 3;
+    long bucketBudgetBytes = exceedsCache ? capacityBytes / 2 / buckets.size() : Long.MAX_VALUE;
     Map<ObjectRef, Boolean> files = new LinkedHashMap<>();
     for (BucketState bucket : buckets) {
       long youngerBytes = 0;

@@ -86,6 +86,10 @@ public final class SliceStore {
     return caches.pages().getCapacityBytes();
   }
 
+  long getOpenFileCapacityBytes() {
+    return caches.openFiles().getCapacityBytes();
+  }
+
   public boolean hasRowFiles() {
     return caches.pages().hasRowFiles();
   }
@@ -140,9 +144,14 @@ public final class SliceStore {
       caches.residentFiles().removeValue(slice.file());
     }
     if (slice.rowCount() == slice.fileRowCount()) {
-      caches.openFiles().removeValue(slice.file());
+      closeFile(slice.file());
       caches.convertedFiles().removeValue(slice.file());
     }
+  }
+
+  /** Frees the cached content and the row file of {@code file}. */
+  void closeFile(ObjectRef file) {
+    caches.openFiles().removeValue(file);
   }
 
   public void releaseMemory() {

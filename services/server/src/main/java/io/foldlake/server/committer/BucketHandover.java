@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a bucket whose owner still works only after its new owner has preloaded it, because every
@@ -63,6 +65,19 @@ final class BucketHandover {
   /** Forgets a worker's lost buckets, so that only those of its next failure return to it. */
   void forgetFailure(String worker) {
     failedOwners.values().removeIf(worker::equals);
+  }
+
+  /** Returns {@code targetOwners}, with each result of {@code findOwner} for a large bucket. */
+  static List<String> overrideTargets(
+      List<String> targetOwners, long[] sizeBytes, IntFunction<@Nullable String> findOwner) {
+    List<String> owners = new ArrayList<>(targetOwners);
+    for (int bucket = 0; bucket < owners.size(); bucket++) {
+      String owner = sizeBytes[bucket] < MIN_PACED_BYTES ? null : findOwner.apply(bucket);
+      if (owner != null) {
+        owners.set(bucket, owner);
+      }
+    }
+    return List.copyOf(owners);
   }
 
   /** Returns {@code currentOwners} with those moves towards {@code targetOwners} that are due. */

@@ -358,6 +358,7 @@ final class Committer {
       areOwnersChosen = true;
       assignment.adoptOwners(suggestedOwners);
     }
+    pipeline.excludeFailedOwners();
     assignment.updateAssignment(head);
     sessions.setHead(head, assignment);
     sessions.answerPolls();

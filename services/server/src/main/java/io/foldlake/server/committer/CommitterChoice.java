@@ -42,7 +42,7 @@ public final class CommitterChoice {
   }
 
   private static @Nullable String findPreferredNode(ClusterView view, String tableId) {
-    return OwnerPlacement.rankWorkers(view, tableId).stream()
+    return OwnerPlacement.rankCommitters(view, tableId).stream()
         .filter(view::isAlive)
         .findFirst()
         .orElse(null);

@@ -38,6 +38,7 @@ final class CompactionTracker {
     boolean isRequestDeferred;
     boolean hasFinishedCompactions;
     boolean isSettled;
+    boolean exceedsCache;
     long minimumEpoch = Long.MAX_VALUE;
   }
 
@@ -125,6 +126,7 @@ final class CompactionTracker {
                   ? BUSY_INTERVAL_NANOS
                   : IDLE_INTERVAL_NANOS);
       if (response != null) {
+        owner.exceedsCache = response.exceedsCache();
         owner.hasFinishedCompactions |= response.hasFinishedCompactions();
         owner.minimumEpoch =
             response.hasPendingCompactions() ? response.minimumEpoch() : Long.MAX_VALUE;
@@ -145,6 +147,12 @@ final class CompactionTracker {
       }
     }
     wakeCommitter.run();
+  }
+
+  /** Returns whether an owner has reported that its buckets need row files. */
+  synchronized boolean exceedsCache(String nodeId) {
+    Owner owner = owners.get(nodeId);
+    return owner != null && owner.exceedsCache;
   }
 
   synchronized boolean hasFinishedCompactions() {

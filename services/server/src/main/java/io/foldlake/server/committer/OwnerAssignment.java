@@ -15,6 +15,7 @@ import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -61,12 +62,15 @@ final class OwnerAssignment {
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
   private final SilentWorkers silentWorkers = new SilentWorkers();
   private BucketHandover handover = new BucketHandover();
+  private final SlowWorkers slowWorkers = new SlowWorkers();
+  private final BitSet foreignBuckets = new BitSet();
   private final OwnerBalancer balancer;
   private final RelayBalancer relayBalancer;
   private final CommitGateways commitGateways;
   private long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
+  private List<String> reservedCoordinators = List.of();
   private List<List<String>> bucketReplicas = List.of();
   private List<String> targetOwners = List.of();
   private List<String> availableGateways = List.of();
@@ -78,6 +82,9 @@ final class OwnerAssignment {
   private int ownerCount = 1;
   private int slowPrepareCount;
   private long nextSizeCheckNanos;
+
+  /** Until then, only a failure or a drain moves a large bucket. */
+  private long plannedMoveNanos;
 
   private record Inputs(
       ClusterView view,
@@ -91,6 +98,7 @@ final class OwnerAssignment {
     this.bytesPerOwner = bytesPerOwner;
     bucketBytes = new long[bucketCount];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
+    plannedMoveNanos = nextSizeCheckNanos;
     balancer = new OwnerBalancer(nextSizeCheckNanos);
     relayBalancer = new RelayBalancer(nextSizeCheckNanos);
     commitGateways = new CommitGateways(nextSizeCheckNanos);
@@ -176,6 +184,8 @@ final class OwnerAssignment {
       }
       inputs = newInputs;
       areHintsDue = true;
+      reservedCoordinators =
+          OwnerPlacement.selectReservedCoordinators(view, workers, bucketBytes.length);
       availableWorkers = new HashSet<>(workers);
       availableWorkers.removeAll(excludedUntilNanos.keySet());
       bucketReplicas = listReplicas();
@@ -190,7 +200,8 @@ final class OwnerAssignment {
       setBucketOwners(
           handover.moveBuckets(
               bucketOwners,
-              targetOwners,
+              BucketHandover.overrideTargets(
+                  targetOwners, bucketBytes, bucket -> findRequiredOwner(view, bucket, nowNanos)),
               new BucketHandover.Buckets(
                   bucketBytes,
                   bucketReplicas,
@@ -199,7 +210,7 @@ final class OwnerAssignment {
                       balancer.isMoved(bucket)
                           || isDraining(view, bucketOwners.get(bucket))
                           || isReserved(bucketOwners.get(bucket))),
-              worker -> availableWorkers.contains(worker) || isDraining(view, worker),
+              worker -> isWorking(view, worker),
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
     if (areHintsDue) {
@@ -243,6 +254,26 @@ final class OwnerAssignment {
       version++;
       LOG.debug("table={} has hints={}", table.tableName(), hints);
     }
+  }
+
+  private boolean isWorking(ClusterView view, String nodeId) {
+    return availableWorkers.contains(nodeId) || isDraining(view, nodeId);
+  }
+
+  /**
+   * Returns the worker that must have a bucket now whatever its target, or else null. A planned
+   * move would compete with the successors of a failed owner, which often returns soon.
+   */
+  private @Nullable String findRequiredOwner(ClusterView view, int bucket, long nowNanos) {
+    if (bucketOwners.isEmpty()) {
+      return null;
+    }
+    String owner = bucketOwners.get(bucket);
+    if (!isWorking(view, owner)) {
+      plannedMoveNanos = nowNanos + EXCLUSION_NANOS;
+      return findSuccessor(owner, bucket);
+    }
+    return nowNanos - plannedMoveNanos < 0 && availableWorkers.contains(owner) ? owner : null;
   }
 
   /** A draining worker gets no buckets, but keeps its own until their new owners are ready. */
@@ -308,16 +339,21 @@ final class OwnerAssignment {
     return copy;
   }
 
-  /** Returns whether {@code worker} is this committer, and is to hand over its buckets. */
+  /**
+   * Returns whether {@code worker} is this committer or a coordinator, and is to hand over its
+   * buckets.
+   */
   private boolean isReserved(String worker) {
-    return worker.equals(context.getLocalNodeId())
-        && OwnerPlacement.shouldReserveCommitter(
-            Math.min(ownerCount, availableWorkers.size()), bucketBytes.length);
+    return reservedCoordinators.contains(worker)
+        || (worker.equals(context.getLocalNodeId())
+            && OwnerPlacement.shouldReserveCommitter(
+                Math.min(ownerCount, availableWorkers.size()), bucketBytes.length));
   }
 
   private List<String> computeOwners(ClusterView view) {
     int bucketCount = bucketBytes.length;
-    List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
+    List<String> workers = new ArrayList<>(OwnerPlacement.rankWorkers(view, table.tableId()));
+    workers.removeAll(reservedCoordinators);
     if (excludedUntilNanos.keySet().containsAll(workers)) {
       return Collections.nCopies(bucketCount, context.getLocalNodeId());
     }
@@ -330,6 +366,9 @@ final class OwnerAssignment {
 
   private void setBucketOwners(List<String> owners) {
     if (!owners.equals(bucketOwners)) {
+      IntStream.range(0, Math.min(owners.size(), bucketOwners.size()))
+          .filter(bucket -> !owners.get(bucket).equals(bucketOwners.get(bucket)))
+          .forEach(foreignBuckets::set);
       bucketOwners = owners;
       bucketsByOwner = new TreeMap<>();
       for (int bucket = 0; bucket < owners.size(); bucket++) {
@@ -342,6 +381,33 @@ final class OwnerAssignment {
           bucketsByOwner.size(),
           excludedUntilNanos.keySet());
     }
+  }
+
+  /** Returns the standby for a bucket of {@code owner}, which an exclusion does not change. */
+  @Nullable String findStandby(String owner, int bucket) {
+    return OwnerPlacement.findStandby(
+        owner,
+        bucketReplicas.get(bucket),
+        nodeId -> availableWorkers.contains(nodeId) || excludedUntilNanos.containsKey(nodeId));
+  }
+
+  /** Returns the standby if it is available, or else another replica that is. */
+  @Nullable String findSuccessor(String owner, int bucket) {
+    return OwnerPlacement.findStandby(
+        owner, bucketReplicas.get(bucket), availableWorkers::contains);
+  }
+
+  /** Records that the published states of {@code buckets} can be unknown to their owners. */
+  void recordForeignStates(BitSet buckets) {
+    foreignBuckets.or(buckets);
+  }
+
+  /** Returns and forgets those {@code buckets} whose states another worker has produced. */
+  BitSet takeForeignBuckets(BitSet buckets) {
+    BitSet taken = (BitSet) buckets.clone();
+    taken.and(foreignBuckets);
+    foreignBuckets.andNot(taken);
+    return taken;
   }
 
   /** Returns an available worker other than {@code owner}, if possible a replica of the bucket. */
@@ -358,15 +424,36 @@ final class OwnerAssignment {
 
   void excludeWorker(String nodeId) {
     silentWorkers.recordFailure(nodeId);
-    excludedUntilNanos.put(nodeId, context.scheduler().getNanoTime() + EXCLUSION_NANOS);
+    extendExclusion(nodeId, context.scheduler().getNanoTime() + EXCLUSION_NANOS);
+  }
+
+  /** Excludes a worker that answers, but too late. Returns false if too many are excluded. */
+  boolean tryExcludeSlowWorker(String nodeId) {
+    long nowNanos = context.scheduler().getNanoTime();
+    long durationNanos = slowWorkers.startExclusion(nodeId, bucketsByOwner.size(), nowNanos);
+    if (durationNanos > 0) {
+      LOG.info(
+          "owner={} of table={} is slow, and is excluded for duration_ms={}",
+          nodeId,
+          table.tableName(),
+          durationNanos / 1_000_000);
+      silentWorkers.recordFailure(nodeId);
+      extendExclusion(nodeId, nowNanos + durationNanos);
+    }
+    return durationNanos > 0;
+  }
+
+  private void extendExclusion(String nodeId, long endNanos) {
+    excludedUntilNanos.merge(nodeId, endNanos, (known, added) -> added - known > 0 ? added : known);
   }
 
   /** Excludes a worker until it is not suspected and {@code pendingCall} has succeeded. */
   void excludeSilentWorker(String nodeId, Supplier<CompletableFuture<?>> pendingCall) {
     long nowNanos = context.scheduler().getNanoTime();
+    boolean wasExcluded = excludedUntilNanos.containsKey(nodeId);
+    extendExclusion(nodeId, nowNanos + EXCLUSION_NANOS);
     // A new committer does not know the owners yet, among them its suspected predecessor.
-    if (excludedUntilNanos.put(nodeId, nowNanos + EXCLUSION_NANOS) == null
-        && (bucketsByOwner.isEmpty() || bucketsByOwner.containsKey(nodeId))) {
+    if (!wasExcluded && (bucketsByOwner.isEmpty() || bucketsByOwner.containsKey(nodeId))) {
       handover.forgetFailure(nodeId);
       silentWorkers.recordSilence(nodeId, pendingCall.get(), nowNanos);
     }

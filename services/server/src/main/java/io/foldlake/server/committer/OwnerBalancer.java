@@ -134,7 +134,8 @@ final class OwnerBalancer {
         <= Math.max(1, Math.round(MIN_SHARE_FACTOR * evenBucketCount))) {
       return false;
     }
-    double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * evenBucketCount);
+    double maxBucketCount =
+        Math.floor(Math.max(evenBucketCount + 1, MAX_SHARE_FACTOR * evenBucketCount));
     double bestNanos = meanNanos.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
     Map.Entry<Integer, String> best = null;
     for (int bucket = 0; bucket < owners.size(); bucket++) {

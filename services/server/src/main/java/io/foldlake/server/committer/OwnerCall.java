@@ -7,7 +7,9 @@ import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One prepare request to one worker, and the probes that tell whether it is still served. */
@@ -33,6 +35,9 @@ final class OwnerCall {
   final CompletableFuture<OwnerProtocol.PrepareResponse> response;
   final long startNanos;
 
+  /** The estimated staged size of the rows. */
+  final long sizeBytes;
+
   /** Set once {@link #response} is done. */
   volatile long endNanos;
 
@@ -41,6 +46,9 @@ final class OwnerCall {
 
   /** The failed call that this one repeats, to find out whether its owner is the cause. */
   @Nullable OwnerCall failedCall;
+
+  /** The calls that together do the same work on standbys. */
+  List<OwnerCall> hedges = List.of();
 
   private final ServerContext context;
   private final GracePeriod gracePeriod;
@@ -60,9 +68,9 @@ final class OwnerCall {
     this.nodeId = nodeId;
     this.buckets = buckets;
     this.request = request;
+    sizeBytes = request.computeSizeBytes();
     boolean isLarge = rowCount >= LARGE_OWNER_ROW_COUNT;
-    gracePeriod =
-        new GracePeriod(request.computeSizeBytes(), isLarge ? LARGE_OWNER_GRACE : Duration.ZERO);
+    gracePeriod = new GracePeriod(sizeBytes, isLarge ? LARGE_OWNER_GRACE : Duration.ZERO);
     probeFailureLimit = isLarge ? LARGE_OWNER_PROBE_FAILURE_LIMIT : PROBE_FAILURE_LIMIT;
     startNanos = context.scheduler().getNanoTime();
     lastProbeNanos = startNanos;
@@ -78,6 +86,10 @@ final class OwnerCall {
         failure == null && answer.isPrepared()
             ? request.base().applyDeltas(answer.buckets())
             : null);
+  }
+
+  boolean isPrepared() {
+    return response.state() == Future.State.SUCCESS && response.resultNow().isPrepared();
   }
 
   /** Requires a completed {@link #response}. */

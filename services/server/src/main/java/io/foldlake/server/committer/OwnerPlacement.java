@@ -39,8 +39,44 @@ final class OwnerPlacement {
    * largest share.
    */
   static boolean shouldReserveCommitter(int ownerCount, int bucketCount) {
-    return ownerCount >= MIN_OWNER_COUNT_FOR_RESERVATION
-        && Math.ceilDiv(bucketCount, ownerCount - 1) == Math.ceilDiv(bucketCount, ownerCount);
+    return canReserveWorkers(1, ownerCount, bucketCount);
+  }
+
+  /**
+   * Returns the coordinators that should own no bucket, as in {@link #shouldReserveCommitter}. They
+   * are all or none, so that an election moves no bucket.
+   */
+  static List<String> selectReservedCoordinators(
+      ClusterView view, List<String> workers, int bucketCount) {
+    List<String> coordinators =
+        workers.stream().filter(nodeId -> isCoordinator(view, nodeId)).toList();
+    return canReserveWorkers(coordinators.size() + 1, workers.size(), bucketCount)
+        ? coordinators
+        : List.of();
+  }
+
+  private static boolean canReserveWorkers(int reservedCount, int workerCount, int bucketCount) {
+    return workerCount >= Math.max(MIN_OWNER_COUNT_FOR_RESERVATION, reservedCount + 1)
+        && Math.ceilDiv(bucketCount, workerCount - reservedCount)
+            == Math.ceilDiv(bucketCount, workerCount);
+  }
+
+  /**
+   * Returns the workers in the table's order of preference for its committer. On a large cluster
+   * the coordinators come last: a committer is replaced only after an election, if it was their
+   * leader.
+   */
+  static List<String> rankCommitters(ClusterView view, String tableId) {
+    List<String> workers = rankWorkers(view, tableId);
+    return workers.size() < MIN_OWNER_COUNT_FOR_RESERVATION
+        ? workers
+        : workers.stream()
+            .sorted(Comparator.comparing(nodeId -> isCoordinator(view, nodeId)))
+            .toList();
+  }
+
+  private static boolean isCoordinator(ClusterView view, String nodeId) {
+    return requireNonNull(view.nodes().get(nodeId)).roles().contains(NodeRole.COORDINATOR);
   }
 
   /**
@@ -63,6 +99,18 @@ final class OwnerPlacement {
         .sorted(Map.Entry.comparingByKey())
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /**
+   * Returns the standby of a bucket, or null if no other replica is a worker. It depends on no
+   * history, so a new committer finds the standby that is warm.
+   */
+  static @Nullable String findStandby(
+      String owner, List<String> replicas, Predicate<String> isWorker) {
+    return replicas.stream()
+        .filter(nodeId -> !nodeId.equals(owner) && isWorker.test(nodeId))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -37,6 +37,8 @@ final class PreparePipeline {
   private final CommitterTerm term;
   private final OwnerAssignment assignment;
   private final CompactionTracker compactions;
+  private final StandbyUpdater standbys;
+  private final PrepareHedges hedges;
   private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
   private final List<FullCompaction> fullCompactions = new ArrayList<>();
   private final Deque<Round> rounds = new ArrayDeque<>();
@@ -83,6 +85,8 @@ final class PreparePipeline {
     this.term = term;
     this.assignment = assignment;
     compactions = new CompactionTracker(context, term::wakeCommitter);
+    hedges = new PrepareHedges(context.scheduler(), counters, assignment, term::wakeCommitter);
+    standbys = new StandbyUpdater(context, assignment);
   }
 
   /** Returns the completion of a merge of all buckets. Any task can call it. */
@@ -100,6 +104,10 @@ final class PreparePipeline {
 
   void recordPublication(CommitGroup group) {
     fullCompactions.forEach(request -> request.recordCommits(group.getBuckets()));
+  }
+
+  void excludeFailedOwners() {
+    hedges.excludeFailedOwners();
   }
 
   boolean hasFullCompactions() {
@@ -128,6 +136,7 @@ final class PreparePipeline {
         assignment.getBucketsByOwner(),
         FullCompaction.collectRemainingWork(fullCompactions),
         !expectsGroup || hasFullCompactions());
+    standbys.sendUpdates(term.getLatestState().tableId(), head, compactions::exceedsCache);
   }
 
   /** Returns the time until finished compactions get a snapshot, or {@code Long.MAX_VALUE}. */
@@ -282,6 +291,7 @@ final class PreparePipeline {
             round.buckets(),
             round.speculativeCalls(),
             term.getWakeup());
+    oldestPrepare.enableHedging(hedges);
     return oldestPrepare;
   }
 

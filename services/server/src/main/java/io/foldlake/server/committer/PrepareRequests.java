@@ -5,6 +5,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import java.util.BitSet;
 import java.util.List;
@@ -66,10 +67,45 @@ final class PrepareRequests {
   }
 
   /**
-   * Asks a worker to apply the group to {@code base}. That alone selects the commits, so calls with
-   * equal bases have equal effects.
+   * Asks an owner to apply the group to {@code buckets} of the published {@code base}.
+   *
+   * @param foreignBuckets those whose states the request carries, which saves reading manifests
    */
-  OwnerCall callOwner(String nodeId, BucketVersions base, boolean isSpeculative) {
+  OwnerCall callOwner(String nodeId, Snapshot base, BitSet buckets, BitSet foreignBuckets) {
+    return callWorker(
+        nodeId,
+        BucketVersions.describeBuckets(base, base, buckets),
+        selectStates(base, foreignBuckets),
+        false,
+        false);
+  }
+
+  /** As {@link #callOwner}, in place of another worker. */
+  OwnerCall callSubstitute(String nodeId, Snapshot base, BitSet buckets) {
+    return callWorker(
+        nodeId,
+        BucketVersions.describeBuckets(base, base, buckets),
+        selectStates(base, buckets),
+        false,
+        true);
+  }
+
+  /** As {@link #callOwner}, on the owner's own unpublished result. */
+  OwnerCall callSpeculatively(String nodeId, BucketVersions base) {
+    return callWorker(nodeId, base, List.of(), true, false);
+  }
+
+  private static List<BucketState> selectStates(Snapshot base, BitSet buckets) {
+    return buckets.stream().mapToObj(base.getBuckets()::get).toList();
+  }
+
+  /** {@code base} alone selects the commits, so calls with equal bases have equal effects. */
+  private OwnerCall callWorker(
+      String nodeId,
+      BucketVersions base,
+      List<BucketState> baseStates,
+      boolean isSpeculative,
+      boolean isSubstitute) {
     BitSet buckets = base.toBucketSet();
     return new OwnerCall(
         context,
@@ -80,7 +116,9 @@ final class PrepareRequests {
             context.scheduler().generateRandomLong(),
             state.tableId(),
             base,
+            baseStates,
             isSpeculative,
+            isSubstitute,
             state.collectionEpoch(),
             stageGroups.selectGroups(buckets),
             samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),

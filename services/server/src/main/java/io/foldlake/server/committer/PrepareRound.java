@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The prepare step of one attempt. The buckets of an owner that fails, is suspected or does not
- * answer a probe go to other workers. A silent owner can still answer first. An owner that answers
- * with an error is charged with it only if another worker succeeds in its place. Exactly one whole
- * result is taken for each bucket; the others become orphans.
+ * answer a probe go to other workers. A silent owner can still answer first. A late one can be
+ * hedged, and is then replaced by all of its hedges or by none. An owner that answers with an error
+ * is charged with it only if another worker succeeds in its place. Exactly one whole result is
+ * taken for each bucket; the others become orphans.
  */
 final class PrepareRound {
   private static final Logger LOG = LoggerFactory.getLogger(PrepareRound.class);
@@ -36,6 +37,7 @@ final class PrepareRound {
   static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
   private static final int REASSIGNMENT_LIMIT = 3;
+  private static final long MAX_SAMPLED_CALL_BYTES = 4 << 20;
 
   private final OwnerAssignment assignment;
   private final Snapshot base;
@@ -48,6 +50,7 @@ final class PrepareRound {
   /** The unanswered calls whose buckets were given to other workers. */
   private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
+  private @Nullable PrepareHedges hedges;
   private boolean hasRepeatedCalls;
 
   /**
@@ -91,6 +94,10 @@ final class PrepareRound {
     }
   }
 
+  void enableHedging(PrepareHedges newHedges) {
+    hedges = newHedges;
+  }
+
   /** Returns the calls that have no result yet. */
   List<OwnerCall> getOpenCalls() {
     return calls;
@@ -125,13 +132,31 @@ final class PrepareRound {
           }
         } else if (call.response.isCompletedExceptionally()) {
           reassignBuckets(call, call.response.exceptionNow());
+        } else if (hedges != null && hedges.takeWin(call)) {
+          calls.remove(call);
+          finishedCalls.addAll(call.hedges);
+          hasRepeatedCalls = true;
         } else if (call.isUnresponsive()) {
           reassignBuckets(call, new RpcException("it does not respond", null));
         }
       }
+      hedgeLateCalls();
       return calls.isEmpty() ? combineResponses() : null;
     } catch (FoldlakeException e) {
       return new PrepareOutcome.GroupFailed(e);
+    }
+  }
+
+  private void hedgeLateCalls() {
+    if (hedges != null
+        && hedges.startDueHedges(
+            calls,
+            finishedCalls,
+            (nodeId, buckets) -> requests.callSubstitute(nodeId, base, buckets))) {
+      for (OwnerCall call : calls) {
+        watchCall(call);
+        call.hedges.forEach(this::watchCall);
+      }
     }
   }
 
@@ -140,7 +165,8 @@ final class PrepareRound {
       OwnerCall call, OwnerProtocol.PrepareResponse response) {
     calls.remove(call);
     if (response.isBaseUnknown()) {
-      replaceCall(call, call.nodeId, call.buckets).reassignmentCount = call.reassignmentCount;
+      addReplacement(call, callOwner(call.nodeId, call.buckets)).reassignmentCount =
+          call.reassignmentCount;
       return null;
     }
     if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
@@ -177,8 +203,13 @@ final class PrepareRound {
     if (!failures.isEmpty()) {
       return new PrepareOutcome.CommitsFailed(failures);
     }
-    if (!requests.isVote()) {
+    // The times of a bulk load show which buckets its commits have, and not which owner is slow.
+    if (!requests.isVote()
+        && finishedCalls.stream().allMatch(call -> call.sizeBytes <= MAX_SAMPLED_CALL_BYTES)) {
       assignment.recordDelays(delays);
+    }
+    if (hedges != null) {
+      hedges.recordRound(finishedCalls);
     }
     chargeFailedOwners();
     List<BucketDelta> deltas = new ArrayList<>();
@@ -288,6 +319,11 @@ final class PrepareRound {
           "owner=%s failed: %s".formatted(call.nodeId, failure.getMessage()),
           failure);
     }
+    if (!call.hedges.isEmpty()) {
+      call.hedges.forEach(hedge -> addReplacement(call, hedge));
+      call.hedges = List.of();
+      return;
+    }
     assignment
         .getBucketsByOwner()
         .forEach((nodeId, ownedBuckets) -> {
@@ -300,7 +336,10 @@ final class PrepareRound {
   }
 
   private OwnerCall replaceCall(OwnerCall replaced, String nodeId, BitSet buckets) {
-    OwnerCall call = callOwner(nodeId, buckets);
+    return addReplacement(replaced, requests.callSubstitute(nodeId, base, buckets));
+  }
+
+  private OwnerCall addReplacement(OwnerCall replaced, OwnerCall call) {
     call.reassignmentCount = replaced.reassignmentCount + 1;
     hasRepeatedCalls = true;
     calls.add(call);
@@ -313,6 +352,6 @@ final class PrepareRound {
   }
 
   private OwnerCall callOwner(String nodeId, BitSet buckets) {
-    return requests.callOwner(nodeId, BucketVersions.describeBuckets(base, base, buckets), false);
+    return requests.callOwner(nodeId, base, buckets, assignment.takeForeignBuckets(buckets));
   }
 }

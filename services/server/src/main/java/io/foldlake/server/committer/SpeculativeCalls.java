@@ -23,7 +23,7 @@ final class SpeculativeCalls {
       PrepareRequests requests, String nodeId, CompletableFuture<@Nullable BucketVersions> base) {
     CompletableFuture<@Nullable OwnerCall> call =
         base.thenApply(
-            versions -> versions == null ? null : requests.callOwner(nodeId, versions, true));
+            versions -> versions == null ? null : requests.callSpeculatively(nodeId, versions));
     callsByOwner.put(nodeId, call);
     return call.thenCompose(sent -> sent == null ? base : sent.getResultVersions());
   }

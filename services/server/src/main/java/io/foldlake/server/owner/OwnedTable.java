@@ -11,6 +11,7 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.files.BucketPreloader;
+import io.foldlake.table.files.StandbyPreloader;
 import io.foldlake.table.metadata.BucketState;
 import java.time.Duration;
 import java.util.Arrays;
@@ -36,6 +37,8 @@ final class OwnedTable {
   private final CompactionRunner runner;
   private final PendingMergeBudget budget;
   private final BucketPreloader preloader;
+  private final StandbyPreloader standbyPreloader;
+  private final AtomicBoolean isStandbyPreloading = new AtomicBoolean();
 
   /** The buckets to preload next, or null while no task preloads. */
   private final AtomicReference<BucketStateCache.@Nullable OwnedBuckets> preloadTarget =
@@ -55,6 +58,7 @@ final class OwnedTable {
     this.table = table;
     this.runner = runner;
     preloader = table.engine().createPreloader();
+    standbyPreloader = table.engine().createStandbyPreloader();
     lastRequestNanos = context.scheduler().getNanoTime();
   }
 
@@ -95,7 +99,27 @@ final class OwnedTable {
       return new OwnerProtocol.AssignResponse(
           engine.hasFinishedCompactions(),
           engine.hasPendingCompactions() || engine.hasDeferredReleases() || isPlanDeferred,
-          Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()));
+          Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()),
+          preloader.exceedsCache());
+    }
+  }
+
+  /** Starts to preload the files of {@code request}, unless those of an earlier one still are. */
+  void updateStandby(OwnerProtocol.StandbyRequest request) {
+    lastRequestNanos = context.scheduler().getNanoTime();
+    if (isStandbyPreloading.compareAndSet(false, true)) {
+      context
+          .scheduler()
+          .execute(
+              WorkClass.BACKGROUND,
+              () -> {
+                try {
+                  standbyPreloader.preloadFiles(
+                      request.files(), BitSet.valueOf(request.ownedBuckets())::get);
+                } finally {
+                  isStandbyPreloading.set(false);
+                }
+              });
     }
   }
 

@@ -66,7 +66,9 @@ public final class OwnerService {
         request ->
             CompletableFuture.completedFuture(
                 new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
-    transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
+    transport.register(
+        OwnerProtocol.ASSIGN, request -> getOwnedTable(request.tableId()).assignBuckets(request));
+    transport.register(OwnerProtocol.UPDATE_STANDBY, this::updateStandby);
     transport.registerAsync(
         OwnerProtocol.PRELOAD,
         request -> context.scheduler().submit(WorkClass.BACKGROUND, () -> preloadBuckets(request)));
@@ -87,16 +89,19 @@ public final class OwnerService {
     }
   }
 
-  private OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
-    LocalTable table = registry.getTable(request.tableId());
-    return ownedTables
-        .compute(
-            request.tableId(),
-            (_, known) ->
-                known != null && known.getRecoveryCount() >= table.recoveryCount()
-                    ? known
-                    : new OwnedTable(context, table, compactionRunner, mergeBudget))
-        .assignBuckets(request);
+  private OwnedTable getOwnedTable(String tableId) {
+    LocalTable table = registry.getTable(tableId);
+    return ownedTables.compute(
+        tableId,
+        (_, known) ->
+            known != null && known.getRecoveryCount() >= table.recoveryCount()
+                ? known
+                : new OwnedTable(context, table, compactionRunner, mergeBudget));
+  }
+
+  private Empty updateStandby(OwnerProtocol.StandbyRequest request) {
+    getOwnedTable(request.tableId()).updateStandby(request);
+    return new Empty();
   }
 
   private Empty preloadBuckets(OwnerProtocol.PreloadRequest request) {

@@ -14,6 +14,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
+import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.SizeSample;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves prepare requests: it cuts the staged rows into chunks of bounded size, and fetches and
@@ -89,10 +91,7 @@ final class Preparer {
               + " writes to are at the reserve for compaction");
     }
     PrepareTimer timer = new PrepareTimer(context.scheduler());
-    BucketStateCache.OwnedBuckets owned =
-        request.isSpeculative()
-            ? table.bucketStates().findCachedBuckets(request.base())
-            : table.bucketStates().resolveOwnedBuckets(request.base());
+    BucketStateCache.OwnedBuckets owned = resolveBase(table.bucketStates(), request);
     if (owned == null) {
       return OwnerProtocol.PrepareResponse.BASE_UNKNOWN;
     }
@@ -134,6 +133,21 @@ final class Preparer {
         null,
         timer.finishStages(),
         timer.getFetchMicrosByGateway());
+  }
+
+  private static BucketStateCache.@Nullable OwnedBuckets resolveBase(
+      BucketStateCache cache, OwnerProtocol.PrepareRequest request) {
+    BucketVersions base = request.base();
+    if (request.isSpeculative()) {
+      return cache.findCachedBuckets(base);
+    }
+    if (!request.baseStates().isEmpty()) {
+      cache.addStates(request.baseStates());
+    }
+    return request.isSubstitute()
+        ? new BucketStateCache.OwnedBuckets(
+            cache.resolveDefinition(base), cache.resolveStates(base))
+        : cache.resolveOwnedBuckets(base);
   }
 
   /**
@@ -184,7 +198,9 @@ final class Preparer {
                       return prepared;
                     }));
     timer.startStoring();
-    return table.engine().finishPrepare(base, chunks);
+    return request.isSubstitute()
+        ? table.engine().finishSubstitutePrepare(base, chunks)
+        : table.engine().finishPrepare(base, chunks);
   }
 
   private Vote voteOnCommits(

@@ -7,7 +7,9 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.condition.Vote;
+import io.foldlake.table.files.StandbyPreloader;
 import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ public final class OwnerProtocol {
       new RpcMethod<>("owner.assign", AssignRequest.class, AssignResponse.class);
   public static final RpcMethod<PreloadRequest, Empty> PRELOAD =
       new RpcMethod<>("owner.preload", PreloadRequest.class, Empty.class);
+  public static final RpcMethod<StandbyRequest, Empty> UPDATE_STANDBY =
+      new RpcMethod<>("owner.updateStandby", StandbyRequest.class, Empty.class);
   public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP =
       new RpcMethod<>("owner.lookUp", LookupRequest.class, TableEngine.LookupResult.class);
 
@@ -53,7 +57,9 @@ public final class OwnerProtocol {
   /**
    * Asks an owner to apply commits to {@code base}.
    *
+   * @param baseStates those of {@code base} that another worker has produced
    * @param isSpeculative whether {@code base} is not known to be published
+   * @param isSubstitute whether the call replaces or hedges one to another worker
    * @param stageGroups in commit order
    * @param samples in position order
    * @param largeCommit set if the only commit is prepared in several rounds
@@ -63,7 +69,9 @@ public final class OwnerProtocol {
       long requestId,
       String tableId,
       BucketVersions base,
+      List<BucketState> baseStates,
       boolean isSpeculative,
+      boolean isSubstitute,
       long epoch,
       List<StageGroup> stageGroups,
       List<SizeSample> samples,
@@ -232,12 +240,21 @@ public final class OwnerProtocol {
   /**
    * The state of the owner's compactions; {@code minimumEpoch} is the least epoch of those that
    * have not finished.
+   *
+   * @param exceedsCache whether its buckets need row files
    */
   public record AssignResponse(
-      boolean hasFinishedCompactions, boolean hasPendingCompactions, long minimumEpoch) {}
+      boolean hasFinishedCompactions,
+      boolean hasPendingCompactions,
+      long minimumEpoch,
+      boolean exceedsCache) {}
 
   /** Asks a future owner to fill its caches with {@code buckets}. It answers when it has. */
   public record PreloadRequest(String tableId, BucketVersions buckets) {}
+
+  /** Tells a standby all the files to keep ready, and the bit set of the buckets that it owns. */
+  public record StandbyRequest(
+      String tableId, List<StandbyPreloader.BucketFile> files, long[] ownedBuckets) {}
 
   /** Asks for the rows of keys, all of which are in {@code buckets}. */
   public record LookupRequest(String tableId, BucketVersions buckets, RowBatch keyRows) {}

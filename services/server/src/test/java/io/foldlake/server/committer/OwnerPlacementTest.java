@@ -2,10 +2,15 @@ package io.foldlake.server.committer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.Placement;
 import io.foldlake.cluster.PlacementMap;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +62,43 @@ class OwnerPlacementTest {
     assertThat(OwnerPlacement.shouldReserveCommitter(61, BUCKET_COUNT)).isTrue();
     assertThat(OwnerPlacement.shouldReserveCommitter(64, BUCKET_COUNT)).isFalse();
     assertThat(OwnerPlacement.shouldReserveCommitter(3, 4)).isFalse();
+  }
+
+  @Test
+  void reservesAllCoordinatorsOfALargeClusterOrNone() {
+    assertThat(
+            OwnerPlacement.selectReservedCoordinators(
+                createView(60), listWorkers(60), BUCKET_COUNT))
+        .containsExactly("n0", "n1", "n2");
+    for (int workerCount : List.of(16, 54)) {
+      assertThat(
+              OwnerPlacement.selectReservedCoordinators(
+                  createView(workerCount), listWorkers(workerCount), BUCKET_COUNT))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void prefersNoCoordinatorAsCommitterOfALargeCluster() {
+    ClusterView view = createView(32);
+    for (int index = 0; index < 100; index++) {
+      assertThat(CommitterChoice.findNode(view, "table" + index, null)).isNotIn("n0", "n1", "n2");
+    }
+  }
+
+  /** The first three workers are also coordinators. */
+  private static ClusterView createView(int workerCount) {
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>();
+    for (String nodeId : listWorkers(workerCount)) {
+      List<NodeRole> roles =
+          nodes.size() < 3
+              ? List.of(NodeRole.COORDINATOR, NodeRole.WORKER)
+              : List.of(NodeRole.WORKER);
+      nodes.put(nodeId, new NodeInfo(nodeId, nodeId + ":1", null, roles, nodeId, false));
+    }
+    ClusterView empty = ClusterView.createEmpty();
+    return new ClusterView(
+        nodes, empty.suspectedNodeIds(), empty.placement(), empty.tables(), empty.clockSteps());
   }
 
   private static List<String> listWorkers(int workerCount) {

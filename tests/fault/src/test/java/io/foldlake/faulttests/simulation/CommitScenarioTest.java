@@ -111,7 +111,10 @@ class CommitScenarioTest {
 
           assertThat(Duration.ofNanos(scenario.cluster.getLoop().getNowNanos() - startNanos))
               .as("simulated time")
-              .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+              .isLessThan(Duration.ofSeconds(1));
+          scenario.sleepSeconds(2);
+          assertThat(scenario.callTable(committer, TableHandle::getBucketOwners))
+              .doesNotContain(owner.getNodeId());
           scenario.cluster.getNetwork().healLinks();
         });
   }

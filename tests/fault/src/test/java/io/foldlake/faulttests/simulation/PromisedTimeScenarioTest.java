@@ -4,14 +4,16 @@ import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The times of docs/guarantees.md in virtual time, which counts timeouts, polling intervals and
@@ -48,8 +50,8 @@ class PromisedTimeScenarioTest {
 
   /** Each node fails in a run of its own, so the leader, the committer and each owner do. */
   @ParameterizedTest
-  @CsvSource({"CRASH, 2", "PAUSE, 3", "PARTITION, 3"})
-  void resumesCommitsInTime(Fault fault, int maxSeconds) {
+  @EnumSource(Fault.class)
+  void commitsAndDeliversWithin2SecondsOfAFault(Fault fault) {
     for (int nodeIndex : List.of(0, 1, 2, 3)) {
       runScenario(
           Map.of(),
@@ -61,9 +63,9 @@ class PromisedTimeScenarioTest {
 
             injectFault(scenario, fault, node);
 
-            assertThat(measureTime(scenario, () -> awaitCommit(scenario, gateway)))
-                .as("the first commit after fault=%s of node=%s", fault, node.getNodeId())
-                .isLessThan(Duration.ofSeconds(maxSeconds));
+            assertThat(measureTime(scenario, () -> awaitDelivery(scenario, gateway)))
+                .as("the first delivery after fault=%s of node=%s", fault, node.getNodeId())
+                .isLessThan(Duration.ofSeconds(2));
             scenario.cluster.getClient().sleep(FAULT_DURATION);
           });
     }
@@ -88,10 +90,29 @@ class PromisedTimeScenarioTest {
     assertThat(changes).hasSize(ROW_COUNT);
   }
 
-  private static void awaitCommit(Scenario scenario, SimulatedNode gateway) {
+  private static void awaitDelivery(Scenario scenario, SimulatedNode gateway) {
+    AtomicLong acknowledgedId = new AtomicLong();
     scenario.cluster.waitUntil(
         "a commit is acknowledged",
-        () -> scenario.tryCommit(gateway, putRange(0, ROW_COUNT, "after")));
+        () -> {
+          try {
+            acknowledgedId.set(
+                scenario.commitSequence(gateway, 1, putRange(0, ROW_COUNT, "after")).snapshotId());
+            return true;
+          } catch (FoldlakeException e) {
+            assertThat(e.getCode().isRetryable()).as(e.getMessage()).isTrue();
+            return false;
+          }
+        });
+    long snapshotId = acknowledgedId.get();
+    List<History.Change> changes =
+        scenario.callTable(
+            gateway,
+            table -> {
+              Futures.join(table.awaitSnapshotAfter(snapshotId - 1));
+              return scenario.simulatedTable.readChanges(table, snapshotId);
+            });
+    assertThat(changes).filteredOn(change -> "after".equals(change.value())).hasSize(ROW_COUNT);
   }
 
   private static Duration measureTime(Scenario scenario, Runnable action) {

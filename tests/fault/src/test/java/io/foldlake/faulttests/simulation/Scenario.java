@@ -116,10 +116,15 @@ final class Scenario {
 
   /** Runs a scenario whose table has many buckets, and large merges from 32 KiB. */
   static void runWideScenario(int bucketCount, Consumer<Scenario> steps) {
+    runWideScenario(bucketCount, Map.of(), 64 << 10, steps);
+  }
+
+  static void runWideScenario(
+      int bucketCount, Map<String, String> options, int sliceBytes, Consumer<Scenario> steps) {
     runScenario(
         TABLE,
-        TABLE.createDefinition(bucketCount, Map.of()),
-        createSettings(new SizeLimits(64 << 10, 256), Duration.ZERO),
+        TABLE.createDefinition(bucketCount, options),
+        createSettings(new SizeLimits(sliceBytes, 256), Duration.ZERO),
         steps);
   }
 

@@ -1,0 +1,90 @@
+package io.foldlake.table.files;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the row files of the buckets that this node would take over. See journal/standbys.md. Not
+ * thread-safe.
+ */
+public final class StandbyPreloader {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyPreloader.class);
+
+  /**
+   * The youngest runs, up to one in this many of a bucket's bytes, get no copy. They are rewritten
+   * most often, and a successor loads them quickly.
+   */
+  private static final int BYTES_PER_SKIPPED_BYTE = 16;
+
+  /** A data file that has only rows of {@code bucket}. */
+  public record BucketFile(int bucket, ObjectRef file) {}
+
+  private final SliceStore store;
+  private Set<BucketFile> requestedFiles = Set.of();
+
+  public StandbyPreloader(SliceStore store) {
+    this.store = store;
+  }
+
+  /** Returns the files that the standby of {@code bucket} should copy, the youngest first. */
+  public static List<BucketFile> selectFiles(BucketState bucket) {
+    List<Slice> slices = bucket.runs().stream().flatMap(run -> run.slices().stream()).toList();
+    long skippedBytes =
+        slices.stream().mapToLong(Slice::decodedBytes).sum() / BYTES_PER_SKIPPED_BYTE;
+    List<BucketFile> files = new ArrayList<>();
+    for (var run : bucket.runs().reversed()) {
+      skippedBytes -= run.slices().stream().mapToLong(Slice::decodedBytes).sum();
+      for (Slice slice : run.slices()) {
+        if (skippedBytes < 0
+            && slice.rowCount() == slice.fileRowCount()
+            && !slice.file().isChangelog()) {
+          files.add(new BucketFile(bucket.bucket(), slice.file()));
+        }
+      }
+    }
+    return files;
+  }
+
+  /**
+   * Copies those {@code files} that the previous call named too, which spares short-lived files and
+   * assignments. Releases the files that only the previous call named, unless this node now owns
+   * their bucket. Stops when the node has no room. Blocks.
+   */
+  public void preloadFiles(List<BucketFile> files, IntPredicate isOwned) {
+    Set<BucketFile> previousFiles = requestedFiles;
+    requestedFiles = new LinkedHashSet<>(files);
+    Set<ObjectRef> liveFiles = new HashSet<>();
+    files.forEach(file -> liveFiles.add(file.file()));
+    for (BucketFile file : previousFiles) {
+      if (!liveFiles.contains(file.file()) && !isOwned.test(file.bucket())) {
+        store.closeFile(file.file());
+      }
+    }
+    // An open file that is evicted loses its row file, which must not happen to an owner's.
+    long remainingBytes = store.getOpenFileCapacityBytes() / 2;
+    for (BucketFile file : files.stream().filter(previousFiles::contains).toList()) {
+      store.getScheduler().getCommitGate().awaitTurn();
+      try {
+        DataFile dataFile = store.openFile(file.file());
+        remainingBytes -= dataFile.getResidentSizeBytes();
+        if (remainingBytes < 0 || !dataFile.preloadForStandby()) {
+          return;
+        }
+      } catch (FoldlakeException e) {
+        // A file that was merged meanwhile can have expired. Readers report any other cause.
+        LOG.debug("Cannot preload file={} for a standby", file, e);
+      }
+    }
+  }
+}
