@@ -95,6 +95,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Timers, failure detectors and retry loops](liveness-inventory.md)
 - [The first minutes after a load or a restart](cold-start.md)
 - [A node's first takeover](cold-takeover.md)
+- [Standbys and hedged prepares](standbys.md)
 
 ## The node
 
