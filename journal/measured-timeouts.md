@@ -43,5 +43,6 @@ Ratis commits only what the leader has synced. A leader that lacks, in 10 of 30 
 
 ## Tests and limits
 
-`RatisGroupTest` commits through a jump to 600 ms, and elects a leader at 600 ms. `DistantNodeScenarioTest` runs simulated nodes at 150, 400 and 600 ms.
+`RatisGroupTest` commits through a jump to 600 ms, and elects a leader at 600 ms. `DistantNodeScenarioTest` suspects no simulated node at 600 ms, and commits at 400 ms.
+Its commits at 600 ms passed only when a retry chose the committer's own gateway, and were removed.
 The timeouts between gateways, committers and owners are still constants. The lowest, 500 ms to open a session, is the remaining limit.

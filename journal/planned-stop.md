@@ -19,3 +19,14 @@ A request that arrives as the process exits still gets no answer. Streams, scans
 ## Measurements
 
 `PlannedStopScenarioTest` asserts a longest commit gap under 500 ms in a simulated rolling restart and drain.
+
+One run of `bench --profile host --nodes 4 --memory 1g --rows 500000 --rate 2000 --readers 1 --lookup-rate 0 --duration 150 --faults stop_committer,kill_committer,stop_leader,kill_leader`,
+on four cores of a machine with a load average above 100, before standbys. The longest commit gap without a fault was 266 ms.
+
+| Node | `SIGKILL` | `SIGTERM` |
+|---|---|---|
+| Coordinator leader | 686 ms | 439 ms |
+| Committer and owner | 1,898 ms | 1,158 ms |
+
+The committer misses the target of 500 ms. By its log, the new term began within 0.4 s of the signal, but then gave all buckets to one owner: a term starts with an
+owner count of 1, and buckets under 1 MiB move without a preload. Keeping the adopted owners' count was not tried.

@@ -44,7 +44,7 @@ class DistantNodeScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {150, 400, 600})
-  void commitsAndReplacesACommitterWhileAllNodesAreDistant(int roundTripMillis) {
+  void suspectsNoNodeWhileAllAreDistant(int roundTripMillis) {
     runScenario(
         Map.of(),
         scenario -> {
@@ -54,6 +54,19 @@ class DistantNodeScenarioTest {
             assertThat(listSuspectedNodeIds(scenario)).isEmpty();
             scenario.cluster.getClient().sleep(Duration.ofMillis(100));
           }
+          setAllRoundTrips(scenario, 0);
+        });
+  }
+
+  /** From 500 ms on, a gateway cannot open a session with a committer on another node. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400})
+  void commitsAndReplacesACommitterWhileAllNodesAreDistant(int roundTripMillis) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          setAllRoundTrips(scenario, roundTripMillis);
+          scenario.sleepSeconds(10);
           scenario.commitSequence(1, putRange(0, 8, "a"));
           scenario.findCommitter().crashNode(true, Duration.ofSeconds(40));
           long crashNanos = scenario.cluster.getLoop().getNowNanos();
