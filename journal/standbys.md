@@ -36,6 +36,19 @@ Hedges are for owners that are alive. The final hedge rule has run only in the s
 Of the 2.79 s, the election took 0.77 s, the suspicion of the old leader 0.39 s, and three rounds on saturated cores 1.4 s. **That target is missed.** The two attempts
 were the client's early failover, and keeping the committer off the coordinators, which applies from 32 workers on and was not measured.
 
+The final build against its parent, one run each with `--duration 72`, which both verified. No prepare was hedged.
+
+| Fault | Parent: longest delivery; commit gap | Final build |
+|---|---|---|
+| None | 0.30; 0.24 s | 0.30; 0.23 s |
+| An owner is killed | 1.18; 0.87 s | 0.85; 0.62 s |
+| A commit gateway is paused | 2.59; 1.65 s | **2.36**; 1.16 s |
+| An owner runs a quarter of the time: p99, against 0.27 s | 0.44 s | 0.42 s |
+
+So the 1.45 s above did not repeat, and **the paused gateway still misses the target**. Commits resume after 1.2 s, and readers take as long again. By the code, a stream's silence
+counts only from when the reader waits for that partition, which is after the next snapshot has arrived on the others. Counting from its last message is the next attempt.
+It needs care, since early health checks [overloaded the gateways](parallel-readers.md).
+
 ## Cost
 
 From the first two columns' runs, in the 30 s before their first fault, and over their warm-up of 40 s.
@@ -48,6 +61,7 @@ From the first two columns' runs, in the 30 s before their first fault, and over
 | Row files, by design | The old runs of its buckets | About twice that |
 | Heap, by design | 16 bytes and a key per 4 KiB of row files | The same for the standby's copies |
 
+The final pair had 1.12 cores in both runs, 69 and 76 s in the warm-up, and 563 and 560 MB.
 The steady cost is below the noise of these runs. By estimate, a change is copied about twice more, once for each merge level above a sixteenth of its bucket.
 A table that fits into the caches has no copies and no messages.
 
