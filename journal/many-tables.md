@@ -48,3 +48,6 @@ and keep their sessions. Concurrent head updates share a log entry. The interval
 | The small tables' delivery p99, ms | 67, 55, 104 | 54, 75, 57 |
 
 The first old run fell into the fast mode, which has the lower median latency and the highest cost. The new rule gives that mode up.
+
+The longer holds were removed after this measurement, which therefore overstates the gain by their share. A gateway notices a partition from the committer at a poll's timeout,
+so with 501 open tables a commit reached a waiting reader after 2.9 to 5.2 s, against 1.1 to 1.9 s.

@@ -41,7 +41,7 @@ final class CommitterChannel {
   private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration POLL_RESPONSE_TIMEOUT = Duration.ofMillis(1300);
+  private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
   private static final long STATE_READ_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -317,7 +317,6 @@ final class CommitterChannel {
             current.outcomeCount,
             head.getSnapshotId(),
             current.assignmentVersion,
-            openChannels.getPollHoldMillis(),
             head.getReaderCount(),
             // After a recovery, a pushed id can name another definition than the cached one.
             isFollowingHead() ? head.requestVersions() : Long.MAX_VALUE);
@@ -327,7 +326,7 @@ final class CommitterChannel {
                 current.nodeId,
                 CommitterProtocol.POLL,
                 request,
-                extendTimeout(current, POLL_RESPONSE_TIMEOUT.plusMillis(request.holdMillis())))
+                extendTimeout(current, POLL_TIMEOUT))
             .copy();
     synchronized (this) {
       current.poll = poll;

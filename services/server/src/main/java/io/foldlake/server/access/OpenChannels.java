@@ -1,7 +1,6 @@
 package io.foldlake.server.access;
 
 import io.foldlake.cluster.ClusterView;
-import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,8 +10,6 @@ final class OpenChannels {
   /** An open channel keeps its table active, so many must not stay unused. */
   private static final int MAX_UNUSED_CHANNEL_COUNT = 2048;
 
-  private static final long HOLD_MILLIS_PER_CHANNEL = 10;
-  private static final long MAX_HOLD_MILLIS = 5000;
   private static final long SHORT_IDLE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Map<String, CommitterChannel> channels = new ConcurrentHashMap<>();
@@ -36,14 +33,6 @@ final class OpenChannels {
     return channels.size() > MAX_UNUSED_CHANNEL_COUNT
         ? Math.min(idleTimeoutNanos, SHORT_IDLE_TIMEOUT_NANOS)
         : idleTimeoutNanos;
-  }
-
-  /** Returns a hold time that keeps the empty polls of all channels near 100 a second. */
-  long getPollHoldMillis() {
-    return Math.clamp(
-        HOLD_MILLIS_PER_CHANNEL * channels.size(),
-        CommitterProtocol.POLL_HOLD_TIME.toMillis(),
-        MAX_HOLD_MILLIS);
   }
 
   void observeView(ClusterView view) {

@@ -3,7 +3,6 @@ package io.foldlake.server.committer;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.RoutingHints;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,8 +94,7 @@ final class GatewaySession {
     // A repeated or late poll is answered separately, so that it cannot displace the current one.
     Runnable cancelTimer =
         scheduler.schedule(
-            Duration.ofMillis(request.holdMillis()),
-            () -> response.complete(buildResponse(request)));
+            CommitterProtocol.POLL_HOLD_TIME, () -> response.complete(buildResponse(request)));
     synchronized (this) {
       lastPollNanos = scheduler.getNanoTime();
       readerCount = request.readerCount();

@@ -235,7 +235,6 @@ public final class CommitterProtocol {
       long outcomeCount,
       long snapshotId,
       long assignmentVersion,
-      long holdMillis,
       int readerCount,
       long versionsSnapshotId) {}
 

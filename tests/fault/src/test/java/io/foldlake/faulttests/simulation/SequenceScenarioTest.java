@@ -100,13 +100,7 @@ class SequenceScenarioTest {
                               deposed.getAddress(),
                               CommitterProtocol.POLL,
                               new CommitterProtocol.PollRequest(
-                                  sessionId,
-                                  0,
-                                  1,
-                                  -1,
-                                  CommitterProtocol.POLL_HOLD_TIME.toMillis(),
-                                  0,
-                                  Long.MAX_VALUE),
+                                  sessionId, 0, 1, -1, 0, Long.MAX_VALUE),
                               timeout)
                           .join()
                           .outcomes()));
