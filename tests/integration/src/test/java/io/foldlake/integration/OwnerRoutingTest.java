@@ -223,15 +223,10 @@ class OwnerRoutingTest {
     try (ChangelogReader live = table.openChangelogReader(ChangelogRequest.startAfter(0))) {
       List<Integer> liveRows = readChanges(live, firstId);
       table.rescaleTable(16);
-      waitUntil(() ->
-          commitRandomRows(table, 200, 12) > 0
-              && measureCounter(
-                          SENT_CHANGES,
-                          () ->
-                              liveRows.addAll(
-                                  readChanges(live, table.describeTable().snapshotId())))
-                      .size()
-                  == NODE_COUNT);
+      // The nodes send a snapshot at its publication, so the measurement includes the commit.
+      Runnable commitAndRead =
+          () -> liveRows.addAll(readChanges(live, commitRandomRows(table, 200, 12)));
+      waitUntil(() -> measureCounter(SENT_CHANGES, commitAndRead).size() == NODE_COUNT);
       assertThat(liveRows).isEqualTo(readSingleStream(table, 0, live.getPosition(), ""));
     }
     long endId = commitRandomRows(table, 200, 12);
