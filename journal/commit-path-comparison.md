@@ -12,3 +12,11 @@ Three alternating, verified runs of each build on 32 cores, in the order of the 
 
 Earlier compilation gave about 10% on two nodes and none after four minutes, so that part of the gain does not last. The host was contended during
 the first two pairs of `peer`. In the quiet third pair, the new build was 12% worse; the cause is not known. It still had the smaller inlining limits.
+
+With unflushed files, dictionary codes, the interval rule and standbys (018c9ace with 0e611baa), on a more contended host:
+
+| `rehearsal` | e05c82b1 | New |
+|---|---|---|
+| Changes per CPU-second | 20,402; 18,694; 20,124 | 37,065; 33,268; 33,596 |
+| Delivery p99, ms | 301; 313; 297 | 266; 276; 272 |
+| Bytes written a change | 1,224; 1,231; 1,194 | 674; 678; 665 |

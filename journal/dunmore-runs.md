@@ -44,3 +44,20 @@ The steady state took 25 cores, in a flat profile:
 ## Second question
 
 Do standbys, unflushed files and the client's fix remove these stalls at full size, and what do they cost there? One machine cannot reproduce a stolen CPU or 3 billion cold rows.
+
+## Second cluster
+
+One run of 720 s after a new load, on 79c39cc6 with the standbys of 0e611baa and without the interval rule. It took 93 core-hours. [scale.md](../docs/scale.md#dunmore) has its figures.
+
+- The long stalls did not recur: the longest commit gap was 2.8 s against 79 s, and no driver was over 17 snapshots behind at a sample. The hosts differed, so this is no controlled comparison.
+- 239 prepares were hedged, 39 hedges won, and one owner was replaced.
+- The cost did not fall. Of 2,512 written bytes a change, 676 are commits and small merges, which agrees with `rehearsal`. That profile has neither the 1,097 of 1,413 large merges nor the 740 of 18,827 row files.
+- Most late samples are of three drivers, so part of the delivery time is the readers' own.
+
+Open guesses, in the order to test them:
+
+1. Standbys double the row files, to about the capacity of their 8 GiB volume. Copies would then be evicted and built again: 61% of their bytes were built on demand, in the commit class.
+2. A load leaves about 14 runs a bucket, whose merges compete with the first ten minutes of traffic.
+3. Strict lookups cost 24% more CPU on one machine since their head reads left the batches. Here the analysts took 9.5 cores, against 7.5 before.
+
+0.1.0 must run on the same cluster before any of these counts as a regression or is cleared.

@@ -124,3 +124,36 @@ python benchmarks/many_tables.py grpc://127.0.0.1:7400 commit 10000 16
 
 **Many buckets.** On one node of `2g`, `many_tables.py ENDPOINT buckets 40 4` commits 10,000 rows to each of 40 tables of 4,096 buckets, 30 times. Their metadata is
 several times [its budget](../docs/operating/memory.md#metadata). A commit took a median of 0.2 to 0.5 s, and up to 3.5 s while all buckets merged. The node's peak resident memory was 1.4 GB. With 40 writers at once, and builds on the same cores, the slowest commit took 39 s.
+
+## Dunmore on 0.1.0
+
+60 two-core machines with all roles, 3 replicas, TLS and default settings. The table has 3 billion rows, which load in 432 s and take 700 GB, and 200 GB more of row files.
+There are 40 readers of the whole table, and 200 analyst connections with 20,000 lookups a second and a scan every 10 s. Twelve four-core drivers run this:
+
+```sh
+bin/foldlake bench --profile dunmore --endpoint "$GATEWAYS" --preload-by-bucket --reader-parallelism 1 --rate "$RATE" \
+    --duration "$SECONDS_MEASURED" --seed "$SEED" --run-id first --driver-count 12 --driver-index "$INDEX"
+```
+
+Version 0.1.0 has no `--reader-parallelism`, and behaves as with 1. The runs are much shorter than the profile's 60 minutes, and exclude a warm-up of 30 s. Each held its rate.
+
+| Changes a second | Seconds | Delivery p50, p99, maximum | Commit p99 | Lookup p50, p99 | Snapshots/s | Cores (for analysts) |
+|---|---|---|---|---|---|---|
+| 400,000 | 480 | 0.54, 1.2, 1.8 s | 0.88 s | 31, 179 ms | 4.15 | 24.3 (7.8) |
+| 400,000, an owner destroyed | 270 | 0.61, 3.2, 4.5 s | 2.2 s | 33, 246 ms | 4.19 | 23.1 (5.5) |
+| 1 million | 120 | 55, 62, 63 s | 1.1 s | 29, 152 ms | 2.93 | 28.6 (6.7) |
+| **Targets at 400,000, all missed** | 3,600 | p99 0.5 s; maximum 2 s, with the warm-up and a fault | | p99 50 ms | | |
+
+- Delivery took up to 6 s in the first 10 to 20 s of the warm-up.
+- After the owner's loss it exceeded 2 s for about 15 s, while the successors' caches were cold. Later in that run it reached 2.8 s without a fault.
+- At 1 million changes a second, the readers on one of the 12 drivers stayed behind and the others kept up. The cause is unknown.
+
+| At 400,000 changes a second | Result | Target | Met |
+|---|---|---|---|
+| Changes per CPU-second | 16,435 | 33,000 | No |
+| The same without the analysts' CPU | 25,801 | 52,000 | No |
+| Longest scan | 3.7 s | 3 s | No |
+| Bytes written a change | 1,219 | 700 | No |
+| Cores of the whole machines, with kernel and network | 41 | | |
+
+Every snapshot waits for the slowest owner. A round took 218 ms: that owner's apply 77, fetch 46, store 36 and call 27, then the manifest 15 and the head update 18.
