@@ -61,3 +61,8 @@ Open guesses, in the order to test them:
 3. Strict lookups cost 24% more CPU on one machine since their head reads left the batches. Here the analysts took 9.5 cores, against 7.5 before.
 
 0.1.0 must run on the same cluster before any of these counts as a regression or is cleared.
+
+## Third question
+
+Is this version worse than 0.1.0 on small machines with rows on disk, and why does it write twice the bytes? One machine cannot give each node its own 8 GiB volume, page cache and two cores.
+A quarter of `dunmore` has the same rows, rate and lookups for each node, so two sets of 15 servers and 3 drivers suffice, one for each version, at the same time.
