@@ -66,3 +66,7 @@ Open guesses, in the order to test them:
 
 Is this version worse than 0.1.0 on small machines with rows on disk, and why does it write twice the bytes? One machine cannot give each node its own 8 GiB volume, page cache and two cores.
 A quarter of `dunmore` has the same rows, rate and lookups for each node, so two sets of 15 servers and 3 drivers suffice, one for each version, at the same time.
+
+## Fourth question
+
+Does `peak` run at all on such machines, and does an unordered load now leave nothing to rewrite? 15 servers with 7.5% of `peak` each have its rows, rate, lookups and side tables, so they come before the quarter.

@@ -16,7 +16,10 @@ import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +182,32 @@ final class CompactionTest {
     }
     assertThat(table.getHead().buckets().getFirst().runs().getFirst().slices())
         .isEqualTo(loadedSlices);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void keepsSlicesOfUnorderedLoadWhenUpdatesFollow(int commitsPerSnapshot) {
+    createTable(6000, 1, 32, LIMITS);
+    List<List<Write>> commits = new ArrayList<>();
+    for (int key = 0; key < 6000; key += 100) {
+      commits.add(List.of(putRange(key, key + 100, 1)));
+    }
+    Collections.shuffle(commits, new Random(commitsPerSnapshot));
+    Set<Slice> loadedSlices = new HashSet<>();
+    for (int from = 0; from < commits.size(); from += commitsPerSnapshot) {
+      table.publishAttempt(
+          table.prepareAttempt(
+              engine, commits.subList(from, from + commitsPerSnapshot), 1, Integer.MAX_VALUE));
+      loadedSlices.addAll(table.getHead().buckets().getFirst().runs().getLast().slices());
+      table.finishCompactions(engine, false);
+    }
+    for (int snapshot = 0; snapshot < 30; snapshot++) {
+      table.commitWrites(engine, put(snapshot, 2), put(5999 - snapshot, 2));
+      table.finishCompactions(engine, false);
+    }
+    assertThat(table.getHead().buckets().getFirst().runs().getFirst().slices())
+        .hasSize(commits.size())
+        .containsExactlyInAnyOrderElementsOf(loadedSlices);
   }
 
   @Test

@@ -102,7 +102,7 @@ final class BucketPlanner {
   }
 
   /**
-   * Joins runs of large slices with ascending keys, as a bulk load leaves them, without copying. A
+   * Joins runs of large slices with disjoint keys, as a bulk load leaves them, without copying. A
    * merge chosen by size would include a young run that overlaps them all, and rewrite them.
    */
   private void planConcatenations(boolean needsFullMerge) {
@@ -111,7 +111,7 @@ final class BucketPlanner {
       while (to < runBytes.length
           && isReusable(to - 1)
           && isReusable(to)
-          && isBelowNextRun(to - 1)) {
+          && MergeLayout.areDisjoint(state.runs().subList(from, to + 1))) {
         to++;
       }
       if (to - from >= 2) {
@@ -131,11 +131,6 @@ final class BucketPlanner {
     return !isBusy[runIndex]
         && sliceCount > 0
         && runBytes[runIndex] / sliceCount >= limits.getReusableSliceBytes();
-  }
-
-  private boolean isBelowNextRun(int runIndex) {
-    String lastKey = state.runs().get(runIndex).slices().getLast().lastKey();
-    return lastKey.compareTo(state.runs().get(runIndex + 1).slices().getFirst().firstKey()) < 0;
   }
 
   private void planMerge(long maxBytes, double maxDeadFraction) {

@@ -23,6 +23,11 @@ final class MergeLayout {
 
   private MergeLayout() {}
 
+  /** Returns whether no slice of {@code runs} overlaps one of another run. */
+  static boolean areDisjoint(List<SortedRun> runs) {
+    return divideInputs(runs, _ -> false).stream().allMatch(Section::isKept);
+  }
+
   /**
    * Returns the sections in key order. A slice stays unless it overlaps another run or {@code
    * mustRewrite} accepts it.

@@ -13,6 +13,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * slices share a file. Not thread-safe.
  */
 public final class SliceWriter {
+  /** Spares interleaved commits a size computation for each row. */
+  private static final int MIN_SEPARATE_ROW_COUNT = 16;
+
   private final SliceStore store;
   private final TableSchema schema;
   private final long schemaSnapshotId;
@@ -52,6 +56,9 @@ public final class SliceWriter {
 
     /** Appends the rows {@code [from, to)}. Consecutive ranges of one batch are not copied. */
     public void appendRows(ChangeBatch rows, int from, int to) {
+      if (from == to) {
+        return;
+      }
       long sizeBytes = rows.rows().getSizeBytes(from, to);
       if (isOversized(pendingBytes + sizeBytes)) {
         flushFile();
@@ -68,6 +75,36 @@ public final class SliceWriter {
       if (pendingBytes >= store.getLimits().sliceBytes()) {
         flushFile();
       }
+    }
+
+    /**
+     * Appends the rows {@code [from, to)} of a snapshot. Consecutive rows of one commit that are
+     * enough for a merge to keep get a file of their own, whose key bounds then cover no gap to
+     * another commit's rows. See journal/unordered-loads.md.
+     */
+    public void appendCommits(ChangeBatch rows, int from, int to, IntUnaryOperator commitOfRow) {
+      int firstPendingRow = from;
+      if (isReusable(rows, from, to)) {
+        for (int start = from, end = from + 1; start < to; start = end++) {
+          while (end < to && commitOfRow.applyAsInt(end) == commitOfRow.applyAsInt(start)) {
+            end++;
+          }
+          if (isReusable(rows, start, end)) {
+            appendRows(rows, firstPendingRow, start);
+            flushFile();
+            appendRows(rows, start, end);
+            flushFile();
+            firstPendingRow = end;
+          }
+        }
+      }
+      appendRows(rows, firstPendingRow, to);
+    }
+
+    private boolean isReusable(ChangeBatch rows, int from, int to) {
+      return changelogFile == null
+          && to - from >= MIN_SEPARATE_ROW_COUNT
+          && rows.rows().getSizeBytes(from, to) >= store.getLimits().getReusableSliceBytes();
     }
 
     /** Returns the slices in key order; complete after {@link #flushFile}. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,11 @@ final class RunWriter {
     } else if (rowCount < newRows.rowCount()) {
       newRows = newRows.selectRows(rows, 0, rowCount);
     }
-    appendToBuckets(new ChangeBatch(newRows, tombstones), bucketEnds, isResident.test(newRows));
+    appendToBuckets(
+        new ChangeBatch(newRows, tombstones),
+        bucketEnds,
+        isResident.test(newRows),
+        row -> incoming.commitIndexes()[keys.groupStarts()[writtenKeys[row]]]);
   }
 
   /** Starts the write of the last file, and returns the buckets that have new rows. */
@@ -121,12 +126,16 @@ final class RunWriter {
     return tombstoneKeys;
   }
 
-  private void appendToBuckets(ChangeBatch newRows, List<Integer> bucketEnds, boolean isResident) {
+  private void appendToBuckets(
+      ChangeBatch newRows,
+      List<Integer> bucketEnds,
+      boolean isResident,
+      IntUnaryOperator commitOfRow) {
     for (int index = 0, from = 0; index < bucketEnds.size(); from = bucketEnds.get(index++)) {
       int to = bucketEnds.get(index);
       if (from < to) {
         BucketRows rows = getBucketRows(bucketIndex + index, isResident);
-        rows.segment().appendRows(newRows, from, to);
+        rows.segment().appendCommits(newRows, from, to, commitOfRow);
         newRows.deletes().get(from, to).stream()
             .forEach(row -> rows.tombstones().set(bucketRowCount + row));
         bucketRowCount += to - from;
