@@ -34,6 +34,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Unflushed files: a deferred flush](unflushed-files.md)
 - [Dictionary codes from the sort to the encoders](dictionary-codes.md)
 - [Merge policy](merge-policy.md)
+- [Loads whose commits arrive out of key order](unordered-loads.md)
 - [Manifests, the snapshot index and writer histories](manifests.md)
 - [The cost of retained snapshots](history-cost.md)
 - [Compressing the changelog](changelog-compression.md)
