@@ -3,6 +3,7 @@ package io.foldlake.format;
 import io.foldlake.common.KeyHash;
 import io.foldlake.format.ColumnFilter.Operator;
 import io.foldlake.format.ColumnType.Kind;
+import java.util.Arrays;
 
 /** Evaluates a {@link ColumnFilter}. */
 final class FilterKernels {
@@ -32,6 +33,13 @@ final class FilterKernels {
     if (operator == Operator.IS_NULL || operator == Operator.IS_NOT_NULL) {
       return count;
     }
+    DictionaryCodes codes = values.codes();
+    if (codes != null) {
+      BytesColumn entries = codes.dictionary().getEntries();
+      if (entries.rowCount() <= count) {
+        return filterByCodes(filter, entries, codes.values(), rowIndexes, count);
+      }
+    }
     if (operator == Operator.IN) {
       return filterByMembership(filter, values, rowIndexes, count);
     }
@@ -57,6 +65,25 @@ final class FilterKernels {
       int row = rowIndexes[index];
       rowIndexes[matchCount] = row;
       matchCount += (compareValues(kind, values, row, operands, 0) & outcomes) != 0 ? 1 : 0;
+    }
+    return matchCount;
+  }
+
+  /** Evaluates the filter once for each dictionary entry, and decodes no value. */
+  private static int filterByCodes(
+      ColumnFilter filter, BytesColumn entries, char[] codes, int[] rowIndexes, int rowCount) {
+    int[] matchingCodes = new int[entries.rowCount()];
+    Arrays.setAll(matchingCodes, code -> code);
+    byte[] matchesByCode = new byte[matchingCodes.length];
+    int codeCount = filterRows(filter, entries, matchingCodes, matchingCodes.length);
+    for (int index = 0; index < codeCount; index++) {
+      matchesByCode[matchingCodes[index]] = 1;
+    }
+    int matchCount = 0;
+    for (int index = 0; index < rowCount; index++) {
+      int row = rowIndexes[index];
+      rowIndexes[matchCount] = row;
+      matchCount += matchesByCode[codes[row]];
     }
     return matchCount;
   }

@@ -1,5 +1,6 @@
 package io.foldlake.format;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.format.ColumnFilter.Operator;
@@ -30,14 +31,18 @@ class ColumnFilterTest {
 
   private static int[] filterRows(
       ColumnType type, List<?> values, Operator operator, Object... operands) {
+    return filterColumn(type, ColumnValues.buildColumn(type, values), operator, operands);
+  }
+
+  private static int[] filterColumn(
+      ColumnType type, Column values, Operator operator, Object... operands) {
     ColumnFilter filter =
         new ColumnFilter(
             new ColumnDefinition(1, "value", type, true),
             operator,
             ColumnValues.buildColumn(type, List.of(operands)));
-    int[] rows = IntStream.range(0, values.size()).toArray();
-    return Arrays.copyOf(
-        rows, filter.filterRows(ColumnValues.buildColumn(type, values), rows, rows.length));
+    int[] rows = IntStream.range(0, values.rowCount()).toArray();
+    return Arrays.copyOf(rows, filter.filterRows(values, rows, rows.length));
   }
 
   @ParameterizedTest
@@ -59,6 +64,24 @@ class ColumnFilterTest {
     assertThat(filterRows(type, values, Operator.IS_NULL)).containsExactly(3);
     assertThat(filterRows(type, ascending, Operator.IS_NULL)).isEmpty();
     assertThat(filterRows(type, values, Operator.IS_NOT_NULL)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void filtersDictionaryCodesAsTheirValues() {
+    ColumnType type = ColumnType.of(Kind.STRING);
+    List<String> values = Arrays.asList("b", "", null, "c", "a", "b", "", "c", "b");
+    BytesColumn plain = (BytesColumn) ColumnValues.buildColumn(type, values);
+    DictionaryEncoder encoder = new DictionaryEncoder();
+    Column coded =
+        new BytesColumn(
+            encoder.getDictionary(), requireNonNull(encoder.encodeValues(plain)), plain.validity());
+
+    assertThat(filterColumn(type, coded, Operator.EQUAL, "b")).containsExactly(0, 5, 8);
+    assertThat(filterColumn(type, coded, Operator.EQUAL, "")).containsExactly(1, 6);
+    assertThat(filterColumn(type, coded, Operator.NOT_EQUAL, "b")).containsExactly(1, 3, 4, 6, 7);
+    assertThat(filterColumn(type, coded, Operator.LESS, "b")).containsExactly(1, 4, 6);
+    assertThat(filterColumn(type, coded, Operator.IN, "a", "c", "d")).containsExactly(3, 4, 7);
+    assertThat(filterColumn(type, coded, Operator.IS_NULL)).containsExactly(2);
   }
 
   @Test
