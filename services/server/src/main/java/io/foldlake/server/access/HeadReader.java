@@ -4,6 +4,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,11 @@ final class HeadReader<T> {
   private static final double GROWTH_FACTOR = 2;
   private static final double DECAY_FACTOR = 0.75;
 
-  /** Keeps the reads of all busy owners together at about 3,000 a second. */
-  private static final long INTERVAL_NANOS_PER_OWNER = 333_000;
+  /** Keeps the reads of all busy owners together at about 2,000 a second. */
+  private static final long INTERVAL_NANOS_PER_OWNER = 500_000;
 
   /** The limit of the interval with few owners, where a shorter one costs much and gains little. */
-  private static final long SMALL_TABLE_INTERVAL_NANOS = 2_000_000;
+  private static final long SMALL_TABLE_INTERVAL_NANOS = 4_000_000;
 
   private final Scheduler scheduler;
   private final Supplier<T> read;
@@ -45,6 +46,10 @@ final class HeadReader<T> {
 
   private final class Round {
     final CompletableFuture<T> head = new CompletableFuture<>();
+
+    /** Completes after the actions that depend on {@link #head} have run. */
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+
     int requestCount;
   }
 
@@ -59,6 +64,19 @@ final class HeadReader<T> {
    * interval.
    */
   CompletableFuture<T> requestHead(boolean isUrgent) {
+    return joinRound(isUrgent).head;
+  }
+
+  /**
+   * Applies {@code search}, which must not block, to the head. All searches of one read run before
+   * any of their results completes, so that their replies wake an event loop only once.
+   */
+  <R> CompletableFuture<R> searchHead(boolean isUrgent, Function<T, CompletableFuture<R>> search) {
+    Round round = joinRound(isUrgent);
+    return round.head.thenCompose(search).thenCombine(round.end, (result, _) -> result);
+  }
+
+  private Round joinRound(boolean isUrgent) {
     long nowNanos = scheduler.getNanoTime();
     Round round;
     CompletableFuture<Void> signal;
@@ -80,7 +98,7 @@ final class HeadReader<T> {
     if (!wasRunning) {
       scheduler.execute(WorkClass.INTERACTIVE, this::runRounds);
     }
-    return round.head;
+    return round;
   }
 
   private void runRounds() {
@@ -90,6 +108,7 @@ final class HeadReader<T> {
       // Only requests that arrive before the replies show concurrency.
       boolean hasOverlap = hasRequestAfter(startNanos);
       completion.run();
+      round.end.complete(null);
       if (hasOverlap) {
         scaleInterval(GROWTH_FACTOR);
       }

@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -200,10 +199,13 @@ final class LookupRouter {
                                 : delayFailure(snapshot, startNanos))));
           }
         });
-    // The local search follows the calls, so that it delays none of them.
+    // The local search follows the calls, so that it delays none of them. A single key has
+    // no other call to wait for, and its blocking search starts no timer.
     calls.replaceAll(call -> {
       TableEngine.LookupResult cached =
-          call.response() == null ? findCachedRows(snapshot, call.keyRows()) : null;
+          call.response() == null && keyRows.rowCount() > 1
+              ? findCachedRows(snapshot, call.keyRows())
+              : null;
       return cached == null
           ? call
           : new Call(
@@ -304,11 +306,19 @@ final class LookupRouter {
     }
   }
 
-  /** Returns whether this node owns the buckets of all {@code keyRows}. */
-  boolean ownsKeys(LookupSnapshot snapshot, RowBatch keyRows) {
-    return partitionKeys(snapshot.definition(), keyRows)
-        .keySet()
-        .equals(Set.of(context.getLocalNodeId()));
+  /** Returns whether this node owns the bucket of the only key of {@code keyRows}. */
+  boolean ownsKey(LookupSnapshot snapshot, RowBatch keyRows) {
+    List<String> owners = listOwners(snapshot.definition());
+    return !owners.isEmpty()
+        && owners
+            .get(computeBuckets(snapshot.definition(), keyRows)[0])
+            .equals(context.getLocalNodeId());
+  }
+
+  /** Returns the owner of each bucket, or nothing until the committer has named them. */
+  private List<String> listOwners(TableDefinition definition) {
+    channel.markInUse();
+    return BucketNumbers.convertOwners(channel.getBucketOwners(), definition.bucketCount());
   }
 
   /** Returns the number of other nodes that {@code lookup} calls. */
@@ -352,9 +362,7 @@ final class LookupRouter {
   }
 
   private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
-    channel.markInUse();
-    List<String> owners =
-        BucketNumbers.convertOwners(channel.getBucketOwners(), definition.bucketCount());
+    List<String> owners = listOwners(definition);
     SortedMap<String, Part> parts = new TreeMap<>();
     if (keyRows.rowCount() == 0) {
       parts.put(context.getLocalNodeId(), new Part());

@@ -118,13 +118,13 @@ final class TableLookups {
     boolean isSmall = keyCount < LookupBatcher.SMALL_BATCH_KEY_COUNT;
     // The known head is taken first, so that it cannot be later than the head that is read.
     LookupSnapshot known = isSmall ? snapshots.findKnownHead() : null;
-    CompletableFuture<LookupSnapshot> latest = headReader.requestHead(!isSmall);
     if (known == null
         || known.versions().meanRowBytes() * keyCount > MAX_SPECULATIVE_BYTES
-        || (keyCount == 1 && router.ownsKeys(known, lookup.keyRows()))) {
+        || (keyCount == 1 && router.ownsKey(known, lookup.keyRows()))) {
       return retryIfExpired(
-          lookup, readCount, latest.thenCompose(head -> lookUpInHead(lookup, head)));
+          lookup, readCount, headReader.searchHead(!isSmall, head -> lookUpInHead(lookup, head)));
     }
+    CompletableFuture<LookupSnapshot> latest = headReader.requestHead(false);
     CompletableFuture<@Nullable LookupResponse> speculative =
         lookUpInHead(lookup, known)
             .thenApply(response ->

@@ -20,7 +20,7 @@ class HeadReaderTest {
   private static final int OWNER_COUNT = 50;
   private static final long READ_NANOS = 400_000;
   private static final long RUN_NANOS = 20_000_000_000L;
-  private static final long MAX_INTERVAL_NANOS = 17_000_000;
+  private static final long MAX_INTERVAL_NANOS = 25_000_000;
 
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -83,7 +83,7 @@ class HeadReaderTest {
 
     assertThat(latencies).hasSize(requestCount);
     assertThat(staleCount).isZero();
-    assertThat(readCount).isLessThan(requestCount / 4);
+    assertThat(readCount).isLessThan(requestCount / 8);
     assertThat(latencies).allMatch(nanos -> nanos <= MAX_INTERVAL_NANOS + READ_NANOS);
   }
 
@@ -115,6 +115,36 @@ class HeadReaderTest {
     assertThat(staleCount).isZero();
     assertThat(latencies.stream().mapToLong(nanos -> nanos).average().orElseThrow())
         .isLessThan(3.0 * READ_NANOS);
+  }
+
+  @Test
+  void runsAllSearchesOfAReadBeforeTheirResultsComplete() {
+    List<String> steps = new ArrayList<>();
+    for (int caller = 0; caller < 3; caller++) {
+      var _ =
+          reader
+              .searchHead(
+                  false,
+                  head -> {
+                    steps.add("search");
+                    return CompletableFuture.completedFuture(head);
+                  })
+              .thenRun(() -> steps.add("reply"));
+    }
+    scheduler.runEvents();
+
+    assertThat(steps).containsExactly("search", "search", "search", "reply", "reply", "reply");
+  }
+
+  @Test
+  void completesASearchWithoutWaitingForAnUnfinishedOne() {
+    CompletableFuture<Long> unfinished = reader.searchHead(false, _ -> new CompletableFuture<>());
+    CompletableFuture<Long> finished =
+        reader.searchHead(false, _ -> CompletableFuture.completedFuture(7L));
+    scheduler.runEvents();
+
+    assertThat(unfinished).isNotDone();
+    assertThat(finished).isCompletedWithValue(7L);
   }
 
   @Test
