@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.foldlake</groupId>
   <artifactId>foldlake-parent</artifactId>
-  <version>0.2.0-SNAPSHOT</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Foldlake</name>
   <description>A distributed primary-key table store, read as snapshots and as a changelog</description>

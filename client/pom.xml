@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.foldlake</groupId>
     <artifactId>foldlake-parent</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>foldlake-client</artifactId>
   <description>The Java client</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.foldlake</groupId>
     <artifactId>foldlake-parent</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>foldlake-store</artifactId>

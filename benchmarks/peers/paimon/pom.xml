@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.foldlake</groupId>
     <artifactId>foldlake-peers</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>foldlake-peer-paimon</artifactId>
   <description>Apache Paimon under the peer workload</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.foldlake</groupId>
     <artifactId>foldlake-engine-tests</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>foldlake-engine-spark</artifactId>
   <dependencies>
