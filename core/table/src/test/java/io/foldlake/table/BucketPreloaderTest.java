@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.table.files.BucketPreloader;
+import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** One engine writes a bucket, and another preloads it, as a new owner does. */
 class BucketPreloaderTest {
@@ -19,6 +26,7 @@ class BucketPreloaderTest {
   private final ModelTable table = new ModelTable(KeyShape.INT64, KEY_COUNT, 1, 12);
   private final SeededScheduler scheduler = new SeededScheduler(1);
   private final TableEngine writer = createEngine(64 << 20);
+  @AutoClose private final SystemScheduler timers = new SystemScheduler();
   private final List<String> readNames = new ArrayList<>();
 
   private TableEngine createEngine(long memoryBytes) {
@@ -95,6 +103,27 @@ class BucketPreloaderTest {
         .containsExactly(files.get(1), files.get(3), files.get(0), files.get(2));
     assertThat(lookUpKeys(owner, 14_000, 29_999)).doesNotContain(files.get(1), files.get(3));
     assertThat(lookUpKeys(owner, 5)).contains(files.get(0));
+  }
+
+  @Test
+  void buildsTheRowFilesOfALargeMergeBeforeItIsInstalled(@TempDir Path directory) {
+    writeRun(0, 20_000);
+    writeRun(10_000, KEY_COUNT);
+    var memory = new TableMemory(1 << 20, new LocalDisk(directory), timers);
+    var owner =
+        new TableEngine(
+            ModelTable.TABLE_ID, table.store, memory, scheduler, new SizeLimits(256 << 10, 1024));
+    preloadHead(owner.createPreloader());
+    long inputBuildCount = memory.getCounters().get("row_file_build_count");
+    assertThat(inputBuildCount).isEqualTo(2);
+
+    table.finishCompactions(owner, true);
+
+    List<Slice> output = table.getHead().buckets().getFirst().runs().getFirst().slices();
+    assertThat(output).hasSizeGreaterThan(1);
+    assertThat(memory.getCounters())
+        .containsEntry("row_file_build_count", inputBuildCount + output.size());
+    table.checkLookup(owner, table.getHead(), 0, 15_000, KEY_COUNT - 1);
   }
 
   @Test

@@ -206,6 +206,15 @@ public final class DataFile {
     return positionReader.preloadForStandby();
   }
 
+  public boolean hasRowFile() {
+    return store.pageSection.hasRowFile;
+  }
+
+  /** Notes that only hedges read the file here, so that a few misses build no row file. */
+  public void markStandby() {
+    positionReader.markStandby();
+  }
+
   /** Removes this file's content from the cache. The file stays readable. */
   public void releaseCache() {
     store.releaseCache();

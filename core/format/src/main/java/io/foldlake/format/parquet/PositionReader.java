@@ -166,13 +166,20 @@ final class PositionReader {
     store.loadAdmittedBlocks(isRarelyRead);
   }
 
+  /** As {@link DataFile#markStandby}. */
+  void markStandby() {
+    if (rowFileEntry != null) {
+      rowFileEntry.isStandby = true;
+    }
+  }
+
   /** As {@link DataFile#preloadForStandby}. */
   boolean preloadForStandby() {
     claimRowFile();
     if (rowFileEntry == null) {
       return false;
     }
-    rowFileEntry.isStandby = true;
+    markStandby();
     if (rowFileEntry.getFile() == null) {
       rowFileEntry.preloadFile();
       if (rowFileEntry.getFile() == null) {

@@ -29,6 +29,13 @@ final class RowFileCache {
   private static final int ROWS_PER_MISS = 1 << 15;
 
   private static final int MIN_MISS_COUNT = 4;
+
+  /**
+   * A standby's file needs this many times the misses. An occasional hedge then does not replace
+   * one standby's copy by another, and a takeover still does.
+   */
+  private static final int STANDBY_MISS_FACTOR = 8;
+
   private static final Duration MISS_WINDOW = Duration.ofSeconds(30);
 
   /**
@@ -136,7 +143,8 @@ final class RowFileCache {
           windowMissCount = 0;
         }
         windowMissCount += rowCount;
-        if (windowMissCount >= Math.max(MIN_MISS_COUNT, directory.rowCount() / ROWS_PER_MISS)) {
+        int minMissCount = Math.max(MIN_MISS_COUNT, directory.rowCount() / ROWS_PER_MISS);
+        if (windowMissCount >= (isStandby ? STANDBY_MISS_FACTOR : 1) * minMissCount) {
           isRequested = true;
           isStandby = false;
           requestedEntries.add(this);

@@ -307,6 +307,22 @@ class RowFileTest {
     assertThat(findRowFile()).isNotEqualTo(standbyPath);
   }
 
+  @Test
+  void copiesAStandbysFileOnlyAfterMoreMissesThanAHedgeCauses() {
+    DataFile file = stored.openFile(createCache());
+    file.markStandby();
+    readRows(file);
+    readRows(file);
+    scheduler.advanceTime(Duration.ZERO);
+    assertThat(file.hasRowFile()).isFalse();
+
+    for (int count = 0; count < 8; count++) {
+      readRows(file);
+    }
+    scheduler.advanceTime(Duration.ZERO);
+    assertThat(file.hasRowFile()).isTrue();
+  }
+
   private long sumFileBytes() {
     return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
   }

@@ -3,6 +3,7 @@ package io.foldlake.table.compaction;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.DataFile;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
@@ -211,6 +212,32 @@ public final class Compaction {
           startRunIds,
           droppedRowCount);
     };
+  }
+
+  /**
+   * Gives the written files of a large merge row files if most of its input has them. Commits would
+   * otherwise read the output by column until they had built those themselves.
+   */
+  void preloadOutput(SliceStore store, TableDefinition definition, Output merged) {
+    if (isSmall || !hasInputRowFiles(store)) {
+      return;
+    }
+    MergePolicy policy = new MergePolicy(definition.options().maxSortedRuns());
+    for (Slice slice : merged.writtenSlices()) {
+      var _ = startBatch(store, policy);
+      store.openFile(slice.file()).preloadContent(true);
+    }
+  }
+
+  private boolean hasInputRowFiles(SliceStore store) {
+    long balanceBytes = 0;
+    for (SortedRun run : plan.inputs()) {
+      for (Slice slice : run.slices()) {
+        DataFile file = store.findOpenFile(slice.file());
+        balanceBytes += (file != null && file.hasRowFile() ? 1 : -1) * slice.decodedBytes();
+      }
+    }
+    return balanceBytes > 0;
   }
 
   /**

@@ -6,8 +6,9 @@ import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.PositionStore;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 
@@ -58,16 +59,14 @@ public final class CompactionBatch {
     UploadQueue uploads = UploadQueue.createBackgroundQueue();
     SliceWriter writer =
         new SliceWriter(store, definition, compactions.getFirst().getEpoch(), uploads);
-    List<Runnable> completions = new ArrayList<>();
+    Map<Compaction, Supplier<Compaction.Output>> merges = new LinkedHashMap<>();
     FoldlakeException firstFailure = null;
     for (Compaction compaction : compactions) {
       if (compaction.isCancelled()) {
         continue;
       }
       try {
-        Supplier<Compaction.Output> output =
-            compaction.mergeInputs(store, positionStore, definition, writer);
-        completions.add(() -> compaction.setOutput(output.get()));
+        merges.put(compaction, compaction.mergeInputs(store, positionStore, definition, writer));
       } catch (CancellationException e) {
         if (!compaction.isCancelled()) {
           throw e;
@@ -77,11 +76,14 @@ public final class CompactionBatch {
         firstFailure = firstFailure == null ? e : firstFailure;
       }
     }
-    if (!completions.isEmpty()) {
+    if (!merges.isEmpty()) {
       writer.flushFile();
       uploads.awaitUploads();
+      Map<Compaction, Compaction.Output> outputs = new LinkedHashMap<>();
+      merges.forEach((compaction, merge) -> outputs.put(compaction, merge.get()));
+      outputs.forEach((compaction, output) -> compaction.preloadOutput(store, definition, output));
       synchronized (completionLock) {
-        completions.forEach(Runnable::run);
+        outputs.forEach(Compaction::setOutput);
       }
     }
     if (firstFailure != null) {

@@ -59,7 +59,7 @@ public final class StandbyPreloader {
   /**
    * Copies those {@code files} that the previous call named too, which spares short-lived files and
    * assignments. Releases the files that only the previous call named, unless this node now owns
-   * their bucket. Stops when the node has no room. Blocks.
+   * their bucket. Files for which the node has no room are only marked. Blocks.
    */
   public void preloadFiles(List<BucketFile> files, IntPredicate isOwned) {
     Set<BucketFile> previousFiles = requestedFiles;
@@ -73,14 +73,17 @@ public final class StandbyPreloader {
     }
     // An open file that is evicted loses its row file, which must not happen to an owner's.
     long remainingBytes = store.getOpenFileCapacityBytes() / 2;
+    boolean hasRoom = true;
     for (BucketFile file : files.stream().filter(previousFiles::contains).toList()) {
       store.getScheduler().getCommitGate().awaitTurn();
       try {
         DataFile dataFile = store.openFile(file.file());
         remainingBytes -= dataFile.getResidentSizeBytes();
-        if (remainingBytes < 0 || !dataFile.preloadForStandby()) {
+        if (remainingBytes < 0) {
           return;
         }
+        dataFile.markStandby();
+        hasRoom = hasRoom && dataFile.preloadForStandby();
       } catch (FoldlakeException e) {
         // A file that was merged meanwhile can have expired. Readers report any other cause.
         LOG.debug("Cannot preload file={} for a standby", file, e);
