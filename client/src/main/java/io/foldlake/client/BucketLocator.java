@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,6 +40,8 @@ final class BucketLocator {
   private long nextRefreshNanos = System.nanoTime();
   private long requestNanos;
   private boolean isConfirmed;
+  private @Nullable Gateway streamGateway;
+  private volatile boolean hasSingleOwner;
   private volatile @Nullable JsonNode routingVersion;
 
   BucketLocator(Table table, Duration refreshInterval) {
@@ -59,7 +62,8 @@ final class BucketLocator {
       refresh =
           pool.tryAction(
                   "locate_buckets",
-                  table.encodeRequest("after_snapshot_id", afterSnapshotId, "current", true))
+                  table.encodeRequest("after_snapshot_id", afterSnapshotId, "current", true),
+                  streamGateway)
               .thenAccept(reply -> reply.ifPresent(this::updateLocations));
     }
     return locations;
@@ -74,9 +78,25 @@ final class BucketLocator {
             .completeOnTimeout(false, FIRST_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
   }
 
+  /**
+   * Sends further requests to the gateway of the caller's stream. Any other would have to open a
+   * session with the table's committer, and receive every snapshot until its idle timeout.
+   */
+  void setStreamGateway(Gateway gateway) {
+    streamGateway = gateway;
+  }
+
   /** No request is sent while the {@code metadata} of markers confirms the known locations. */
   void observeMarker(JsonNode metadata) {
     isConfirmed = metadata.path("routing_version").equals(routingVersion);
+  }
+
+  /**
+   * The markers of a single stream have no routing version. Each owner writes a file of its own, so
+   * a snapshot with a {@code messageCount} of 1 confirms that the table still has one owner.
+   */
+  void observeSingleStream(int messageCount) {
+    isConfirmed = hasSingleOwner && messageCount == 1;
   }
 
   private boolean isRefreshDue() {
@@ -120,5 +140,6 @@ final class BucketLocator {
                 : List.of(),
             Json.convertList(reply.required("commit_gateways"), String.class));
     routingVersion = reply.get("routing_version");
+    hasSingleOwner = Set.copyOf(owners).size() == 1;
   }
 }

@@ -32,6 +32,9 @@ final class ChangelogMerger implements AutoCloseable {
 
   private long position;
 
+  /** The messages of the snapshot after {@link #position} that were taken. */
+  private int messageCount;
+
   ChangelogMerger(Table table, ChangelogRequest request, ChangelogPartition.TicketEncoder tickets) {
     this.table = table;
     this.request = request;
@@ -96,12 +99,19 @@ final class ChangelogMerger implements AutoCloseable {
   private MergedBatch takeBatch(ChangelogPartition partition) {
     long snapshotId = position + 1;
     ReceivedBatch batch = partition.takeBatch();
+    messageCount++;
     if (partition.getPosition() == snapshotId) {
       unfinished.remove();
     }
     if (unfinished.isEmpty()) {
       position = snapshotId;
-      locator.observeMarker(batch.message().metadata());
+      locator.setStreamGateway(partition.getGateway());
+      if (partition.getAssignment().firstBuckets() == null) {
+        locator.observeSingleStream(messageCount);
+      } else {
+        locator.observeMarker(batch.message().metadata());
+      }
+      messageCount = 0;
       if (batch.isSchemaChange()) {
         // An Arrow stream has one schema, so the next snapshot needs new calls.
         close();

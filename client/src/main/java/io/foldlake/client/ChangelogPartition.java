@@ -54,6 +54,10 @@ final class ChangelogPartition implements AutoCloseable {
     return assignment;
   }
 
+  Gateway getGateway() {
+    return stream.getGateway();
+  }
+
   /** Returns whether the stream has failed over from the gateway that it was assigned. */
   boolean hasMoved() {
     return assignment.gateway() != null && !assignment.gateway().equals(stream.getGateway());

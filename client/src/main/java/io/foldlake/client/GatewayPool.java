@@ -211,7 +211,16 @@ final class GatewayPool implements AutoCloseable {
    * far more than the action, so it opens a connection only if there is none, or after a failure.
    */
   CompletableFuture<Optional<JsonNode>> tryAction(String type, byte[] body) {
-    List<Gateway> connected = gateways.stream().filter(Gateway::isConnected).toList();
+    return tryAction(type, body, null);
+  }
+
+  /** As above, and uses {@code preferred} while that is connected. */
+  CompletableFuture<Optional<JsonNode>> tryAction(
+      String type, byte[] body, @Nullable Gateway preferred) {
+    List<Gateway> connected =
+        preferred != null && preferred.isConnected()
+            ? List.of(preferred)
+            : gateways.stream().filter(Gateway::isConnected).toList();
     Gateway gateway =
         connected.isEmpty() || hasActionFailed
             ? selectGateway(null)

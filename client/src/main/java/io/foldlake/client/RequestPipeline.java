@@ -48,7 +48,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     /**
      * Returns, after each reply, whether to compare the stream's gateway with the preferred one.
      */
-    default boolean takeGatewayReview() {
+    default boolean takeGatewayReview(Gateway current) {
       return false;
     }
 
@@ -291,7 +291,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
 
   /** Changes the gateway only when all sent requests are answered, so none is sent twice. */
   private void followPreferredGateway(Gateway current) {
-    if (protocol.takeGatewayReview()) {
+    if (protocol.takeGatewayReview(current)) {
       Gateway preferred = protocol.findPreferredGateway(lastRequestBytes);
       isDraining |= preferred != null && !preferred.equals(current);
     }

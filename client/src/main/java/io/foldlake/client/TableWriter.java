@@ -241,7 +241,8 @@ public final class TableWriter implements AutoCloseable {
     private long nextReviewNanos = System.nanoTime() + GATEWAY_REVIEW_INTERVAL.toNanos();
 
     @Override
-    public boolean takeGatewayReview() {
+    public boolean takeGatewayReview(Gateway current) {
+      locator.setStreamGateway(current);
       if (System.nanoTime() - nextReviewNanos < 0) {
         return false;
       }

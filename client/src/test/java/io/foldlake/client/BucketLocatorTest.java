@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -44,6 +45,50 @@ class BucketLocatorTest extends ScriptedClusterTest {
     cluster.bucketOwners = List.of(3, 2);
     observeCurrentVersion(locator);
     awaitChangelogNodes(locator, List.of("n3", "n2"));
+  }
+
+  @Test
+  void requestsNoLocationsWhileOneOwnerWritesAllChanges() {
+    cluster.bucketOwners = List.of(1, 1);
+    BucketLocator locator = new BucketLocator(table, Duration.ZERO);
+    awaitChangelogNodes(locator, List.of("n1", "n1"));
+    locator.observeSingleStream(1);
+    locator.awaitLocations(0L);
+    cluster.gateways.forEach(gateway -> gateway.actionTypes.clear());
+
+    for (int index = 0; index < 10; index++) {
+      locator.awaitLocations(0L);
+    }
+    assertThat(countGatewaysWithAction("locate_buckets")).isZero();
+
+    cluster.bucketOwners = List.of(1, 2);
+    locator.observeSingleStream(2);
+    awaitChangelogNodes(locator, List.of("n1", "n2"));
+    locator.observeSingleStream(1);
+    cluster.bucketOwners = List.of(3, 2);
+    awaitChangelogNodes(locator, List.of("n3", "n2"));
+  }
+
+  @Test
+  void sendsRequestsToGatewayOfStream() {
+    GatewayPool pool = table.getPool();
+    for (Gateway gateway : pool.listGateways()) {
+      UnaryCall.startAttempt(
+              gateway,
+              FlightMethod.DO_ACTION,
+              Gateway.encodeAction("check_health", Json.encodeObject()))
+          .join();
+    }
+    cluster.bucketOwners = List.of(1, 2);
+    BucketLocator locator = new BucketLocator(table, Duration.ZERO);
+    locator.setStreamGateway(requireNonNull(pool.findNodeGateway("n3")));
+
+    for (int index = 0; index < 8; index++) {
+      locator.awaitLocations(0L);
+    }
+
+    assertThat(countGatewaysWithAction("locate_buckets")).isEqualTo(1);
+    assertThat(cluster.gateways.get(3).actionTypes).contains("locate_buckets");
   }
 
   @Test
