@@ -70,3 +70,31 @@ A quarter of `dunmore` has the same rows, rate and lookups for each node, so two
 ## Fourth question
 
 Does `peak` run at all on such machines, and does an unordered load now leave nothing to rewrite? 15 servers with 7.5% of `peak` each have its rows, rate, lookups and side tables, so they come before the quarter.
+
+## A quarter of `dunmore`, side by side
+
+750 million rows, 100,000 changes and 5,000 lookups a second, 420 s after a new load. Each run was verified. Sets A and B are different hosts, and B's lost more CPU time to their hosts.
+
+| Build | Set | Subtasks | Load | Changes per CPU-second, with and without analysts | Delivery p50, p99 | Lookup p50, p99 | Longest scan | Bytes written |
+|---|---|---|---|---|---|---|---|---|
+| 0.1.0 | A | 1 | 350 s | 13,471; 24,026 | 373, 1,020 ms | 33, 207 ms | 4.2 s | 1,581 |
+| 133d3b6e | B | 1 | 343 s | 11,892; 30,122 | 434, 1,958 ms | 18, 117 ms | 9.4 s | 4,165 |
+| bcfb9846 | A | 1 | 262 s | 15,229; 29,035 | 283, 471 ms | 15, 71 ms | 2.3 s | 895 |
+| bcfb9846 | B | 16 | 289 s | 13,108; 24,327 | 307, 3,195 ms | 13, 121 ms | 6.1 s | 967 |
+
+The regression was real, and [unordered-loads.md](unordered-loads.md) has its cause and the change in bcfb9846. In the last row one driver was starved for its first 40 s; the p99 of its later minutes was 446 to 913 ms.
+
+Every run of either version delivers 9 to 13 s late at first. In the first 14 s, the JIT compiler took 47% of the servers' CPU time, since a load runs none of the code of updates, lookups, scans and streams.
+
+Standbys that had no room for all their copies built one or two row files a second. A hedge missed each uncopied file about once, a few hedges requested its copy, and that replaced another one.
+A standby's file now needs eight times the misses.
+
+## 7.5% of `peak`
+
+bcfb9846 on 15 other servers and 4 drivers, for 300 s: 150,000 changes, 1,500 lookups and 37,500 batched keys a second, and 75 side tables. Three servers and two drivers lost 35 to 55% of their CPU time to their hosts.
+
+It held the rates, at 11,524 changes per CPU-second, but was **not verified**: two scans timed out after 60 s, while the compiler and the backlog of the start left the bulk class no CPU time.
+Delivery p99 was 34 s in the first minute and 4 to 5 s in the last three; 950 ms for the side tables. Lookup p99 was 1.6 s.
+
+- Every gateway followed every side table, because clients sent their requests for locations to each in turn.
+- Encoding for single streams took 15% of the CPU time. With 15 owners, most jobs have more subtasks than owners, which the full size does not.
