@@ -7,14 +7,14 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 
 /**
- * The unpackers of a process. Only one large message for each core is unpacked at a time: more
- * threads gain nothing, and in a new process they starve the JIT compiler, and so stay in profiled
- * code that is many times slower. Only changelog readers receive packed messages, and never on a
- * gRPC thread. See journal/parallel-readers.md. Thread-safe.
+ * The unpackers of a process. Only one message for each core is unpacked at a time: more threads
+ * gain nothing, and in a new process they starve the JIT compiler, and so stay in interpreted or
+ * profiled code that is many times slower. Only changelog readers receive packed messages, and
+ * never on a gRPC thread. See journal/cold-readers.md. Thread-safe.
  */
 final class UnpackerPool {
   /** A smaller message is unpacked faster than a waiting thread wakes. */
-  static final int MIN_LIMITED_BYTES = 64 << 10;
+  static final int MIN_LIMITED_BYTES = 4 << 10;
 
   /** Not fair, since a thread switch for each message would bound the process's message rate. */
   private static final Semaphore PERMITS =
@@ -25,7 +25,10 @@ final class UnpackerPool {
 
   private UnpackerPool() {}
 
-  /** Can block for a large message. The caller must not block before it releases the result. */
+  /**
+   * Can block from {@link #MIN_LIMITED_BYTES}. The caller must not block before it releases the
+   * result.
+   */
   static BufferUnpacker acquireUnpacker(int messageBytes) {
     if (messageBytes >= MIN_LIMITED_BYTES) {
       PERMITS.acquireUninterruptibly();
