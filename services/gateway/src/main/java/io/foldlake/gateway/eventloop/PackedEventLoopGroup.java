@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public final class PackedEventLoopGroup extends MultiThreadIoEventLoopGroup {
   /** Connections that are idle now can become busy, and cannot move to another event loop. */
-  static final int MAX_PACKED_CONNECTION_COUNT = 64;
+  static final int MAX_PACKED_CONNECTION_COUNT = 128;
 
   public PackedEventLoopGroup(int loopCount, ThreadFactory threads, IoHandlerFactory handlers) {
     super(loopCount, threads, handlers);
