@@ -66,6 +66,23 @@ The import's user CPU time for 150,000 inserts and 150,000 updates, alternately,
 | MD5 of JSON | 14.2, 17.0, 15.8 s | 21.4, 21.9, 21.5 s |
 | XXH64, chosen | 12.3, 14.4, 16.7 s | 14.2, 16.0, 12.5 s |
 
+## Replays beside other partitions
+
+"The replay has reached the last event, or a new one" holds for one partition only. Another partition can deliver either while the replay is incomplete, and the same rule accepted the late half of a key change.
+
+| Option | Result |
+|---|---|
+| End a replay only at the last event, unless events were ever out of order | An earlier import can have read its partitions in log order |
+| A set of the changed keys with their former rows | Exact, but a position of 1 KiB cannot carry it to the next import |
+| Chosen: the sum of the row hashes that possibly repeated events write, minus those that they replace | One number. It returns to 0 exactly when the replay is complete, in any order of the partitions |
+
+A repeated truncate or deleting snapshot is not in the sum. Both need one partition, so the old rule ends those replays.
+Late events never return the sum to 0, so three kinds of ordinary input needed evidence that they are new. A partition that lags within one import: older hashes stay in sorted arrays, 64 MB for 4 million events.
+MySQL's times, which have a resolution of seconds and can decrease: the position has the greatest log offset. The rest of an interrupted snapshot: it counts only if a change has followed its rows.
+Late events across imports remain undetermined, and exit with 1.
+
+Defaults without schemas remain too. Their event equals that of `SET price = 2.25`, so a refusal would stop every update of a double or of a long binary value under the default identity.
+
 ## Cost
 
 One node and the import shared three cores of a busy machine. Times include the start-up.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +139,118 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
     assertThat(refusedCount).isPositive();
   }
 
+  /** Key 1 is in one partition, and key 2 in another. Event 4 is new, and 3 is the last one. */
+  @ParameterizedTest
+  @CsvSource({"postgresql,04", "postgresql,03", "postgresql,0134", "mysql,04", "mysql,013"})
+  void refusesAnIncompleteReplayOfOnePartition(String connector, String indexes)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1, 2);
+    source.updateRow(1, true, false);
+    source.updateRow(2, true, false);
+    source.updateRow(2, true, false);
+    if (connector.equals("mysql")) {
+      convertToMySql(source);
+    }
+    Table table = createTable("one_partition_" + connector + indexes);
+    importEvents(table, selectEvents(source, "0123"));
+
+    for (String input : List.of(indexes, "4")) {
+      assertThatThrownBy(() -> importEvents(table, selectEvents(source, input)))
+          .hasMessageContainingAll("continue with its next event", "--reapply-events");
+    }
+    importEvents(table, selectEvents(source, "2"));
+    assertRows(table, source);
+  }
+
+  private static void convertToMySql(DebeziumSource source) {
+    source.events.replaceAll(event ->
+        event
+            .replace("postgresql", "mysql")
+            .replace("\"lsn\"", "\"file\":\"binlog.000003\",\"pos\"")
+            .replaceFirst(",\"sequence\":\".*?]\"", ""));
+  }
+
+  /** The positions grow from three digits to four. The time of a binlog event can decrease. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void ordersEventsWithoutALaterTimeByOffset(int timeStep) throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1);
+    for (int count = 0; count < 99; count++) {
+      source.updateRow(1, true, false);
+    }
+    convertToMySql(source);
+    for (int index = 0; index < source.events.size(); index++) {
+      String time = "\"ts_ms\":" + (1000 + timeStep * index);
+      source.events.set(index, source.events.get(index).replaceFirst("\"ts_ms\":\\d+", time));
+    }
+    Table table = createTable("offsets" + -timeStep);
+    importEvents(table, source.events.subList(0, 80));
+    importEvents(table, source.listEventsFrom(80));
+    assertRows(table, source);
+
+    assertThatThrownBy(() -> importEvents(table, source.events.subList(70, 85)))
+        .hasMessageContaining("continue with its next event");
+    importEvents(table, source.listEventsFrom(85));
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesAReplayedSnapshotBeforeAChangeOfTheSameTime() throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1, 2);
+    source.events.clear();
+    source.takeSnapshot();
+    source.updateRow(1, true, false);
+    convertToMySql(source);
+    source.events.replaceAll(event -> event.replaceFirst("\"ts_ms\":\\d+", "\"ts_ms\":1"));
+    Table table = createTable("same_time_snapshot");
+    importWithDefaults(table, source.events);
+    assertThatThrownBy(() -> importWithDefaults(table, selectEvents(source, "0")))
+        .hasMessageContaining("continue with its next event");
+    importWithDefaults(table, selectEvents(source, "12"));
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesAnEventOfTheLatestTimeWithoutAnOffset() throws IOException {
+    String event =
+        "{\"op\":\"u\",\"source\":{\"connector\":\"vitess\",\"ts_ms\":1,\"vgtid\":\"%d\"},"
+            + "\"after\":{\"id\":1,\"revision\":%1$d}}";
+    Table table = createTable("no_offset");
+    importEvents(table, List.of(event.formatted(1), event.formatted(2)));
+    assertThatThrownBy(() -> importEvents(table, List.of(event.formatted(1))))
+        .hasMessageContaining("continue with its next event");
+    importEvents(table, List.of(event.formatted(2)));
+    assertRows(table, List.of("[1, null, 2, null]"));
+  }
+
+  @Test
+  void importsPartitionsOneAtATimeWithReapplyEvents() throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(1, 2);
+    source.updateRow(1, false, false);
+    source.updateRow(2, false, false);
+    source.insertRows(3);
+    Table table = createTable("one_at_a_time");
+    runImport(table, selectEvents(source, "02"), "--reapply-events");
+    runImport(table, selectEvents(source, "13"), "--reapply-events");
+    importEvents(table, selectEvents(source, "4"));
+    assertRows(table, source);
+  }
+
+  /** Each insert has two hashes, so the first event is late by more than two generations. */
+  @Test
+  void acceptsAPartitionThatLagsFarBehindInOneImport() throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(IntStream.range(0, 260_000).toArray());
+    source.events.add(source.events.size() - 1, source.events.removeFirst());
+    Table table = createTable("lagging");
+    importEvents(table, source.events);
+    assertThat(table.describeTable().rowCount()).isEqualTo(260_000);
+  }
+
   @Test
   void acceptsLateEventsBetweenRepeatedOnes() throws IOException {
     DebeziumSource source = new DebeziumSource(false);
@@ -154,11 +267,13 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
   }
 
   /**
-   * Events 1 and 2 are the halves, and 3 to 5 are inserts. The last two cases repeat the first
-   * import's last event, after that import has read events out of log order.
+   * Events 1 and 2 are the halves, and 3 to 5 are inserts. The last five cases repeat the first
+   * import's last event, which in two of them has read events out of log order.
    */
   @ParameterizedTest
-  @CsvSource({"13,2", "13,24", "23,1", "23,14", "2,1", "1435,25", "2435,15"})
+  @CsvSource({
+    "13,2", "13,24", "23,1", "23,14", "2,1", "1435,25", "2435,15", "13,23", "23,13", "134,234"
+  })
   void refusesAKeyChangeWhoseHalvesAreInDifferentImports(String firstIndexes, String secondIndexes)
       throws IOException {
     DebeziumSource source = new DebeziumSource(false);

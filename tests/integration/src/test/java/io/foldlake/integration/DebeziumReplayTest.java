@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -278,6 +279,38 @@ class DebeziumReplayTest extends DebeziumEventTest {
 
   /** A restarted connector does not know the commit before its first transaction. */
   @Test
+  void recognizesARepeatedTransactionWithoutItsPreviousCommit() throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1, 2);
+    source.changeKeys(id -> id == 1 ? 9 : id);
+    source.changeKeys(id -> id == 2 ? 1 : id);
+    source.changeKeys(id -> id == 9 ? 2 : id);
+    source.updateRow(1, true, false);
+    Table table = createTable("restarted");
+    importEvents(table, source.events);
+    for (int start = 2; start < 8; start += 2) {
+      List<String> input = new ArrayList<>(source.listEventsFrom(start));
+      input.subList(0, 2).replaceAll(event -> event.replaceFirst("\\[[^,]+,", "[null,"));
+      importEvents(table, input);
+      assertRows(table, source);
+    }
+  }
+
+  @Test
+  void appliesTheTransactionAfterARepeatedSnapshot() throws IOException {
+    DebeziumSource source = new DebeziumSource(false);
+    source.insertRows(2);
+    source.runInOneTransaction(() -> {
+      source.deleteRow(2);
+      source.insertRows(3);
+    });
+    source.takeSnapshot();
+    Collections.rotate(source.listEventsFrom(1), 1);
+    assertImports("repeated_snapshot", source);
+  }
+
+  /** A restarted connector does not know the commit before its first transaction. */
+  @Test
   void appliesATransactionThatWasOpenDuringARestart() throws IOException {
     DebeziumSource source = new DebeziumSource(false);
     source.insertRows(1, 2);
@@ -302,7 +335,7 @@ class DebeziumReplayTest extends DebeziumEventTest {
     importEvents(table, source.events.subList(0, lateIndex));
     for (String event : source.listEventsFrom(lateIndex)) {
       assertThatThrownBy(() -> importEvents(table, List.of(event)))
-          .hasMessageContainingAll("line=1 precedes", "--reapply-events");
+          .hasMessageContainingAll("line=1 ends the input", "--reapply-events");
     }
     assertRows(table, source);
     runImport(table, source.listEventsFrom(lateIndex), "--reapply-events");

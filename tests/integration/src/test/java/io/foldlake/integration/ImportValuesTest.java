@@ -346,6 +346,18 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
+  void refusesANullOfADoubleFieldForADecimalColumn() throws IOException {
+    createTable("double_mode", new ArrowType.Decimal(38, 20, 128));
+    String event =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'id','type':'int64'},"
+            + "{'field':'value','type':'double'}]}]},"
+            + "'payload':{'op':'u','source':{'connector':'postgresql'},'after':{'id':1,'value':%s}}}";
+    assertThatThrownBy(() ->
+            importLines("double_mode", ALL_EVENTS, event.formatted(0.1), event.formatted("null")))
+        .hasMessageContainingAll("line=2 column=value", "REPLICA IDENTITY FULL");
+  }
+
+  @Test
   void refusesANullThatCanBeAnUnchangedArray() throws IOException {
     createTable("arrays", ArrowType.Utf8.INSTANCE);
     String event =

@@ -159,15 +159,17 @@ final class ChangeDecoder {
 
   private boolean canStandForValue(
       DebeziumChange change, String field, String stored, ArrowType type) {
-    boolean isFloatingPoint = type instanceof ArrowType.FloatingPoint;
+    JsonNode schema = change.event().fields().get(field);
+    boolean isFloatingPoint =
+        type instanceof ArrowType.FloatingPoint
+            || (schema != null && schema.path("type").asText().equals("double"));
     if (isFloatingPoint
         && (hasDecimalMode || !AmbiguousNulls.canBeNumeric(change.event(), field))) {
       return false;
     }
     return hasValueWithoutSchema(change, field)
         ? AmbiguousNulls.canBecomeDefault(stored, getImage(change).path(field), type)
-        : isFloatingPoint
-            || AmbiguousNulls.canLackPlaceholder(stored, change.event().fields().get(field), type);
+        : isFloatingPoint || AmbiguousNulls.canLackPlaceholder(stored, schema, type);
   }
 
   /** Returns the floating-point columns for which the change has a value, but no schema. */

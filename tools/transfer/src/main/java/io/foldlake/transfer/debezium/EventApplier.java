@@ -35,6 +35,9 @@ public final class EventApplier {
 
   private record Delete(JsonNode lsn, long ambiguousColumnMask) {}
 
+  /** {@code hash} is 0 unless the delete can be a repeated one. */
+  private record RowSummary(long ambiguousColumnMask, long hash) {}
+
   private final DebeziumOptions options;
   private final ChangeDecoder decoder;
   private final TargetTable target;
@@ -59,10 +62,8 @@ public final class EventApplier {
 
   private Set<List<@Nullable String>> lookedUpKeys = Set.of();
 
-  /**
-   * The ambiguous columns of the stored rows that the batch deletes and does not need otherwise.
-   */
-  private final Map<List<@Nullable String>, Long> ambiguousColumnMasksByKey = new HashMap<>();
+  /** The stored rows that the batch deletes and does not need otherwise. */
+  private final Map<List<@Nullable String>, RowSummary> deletedRowsByKey = new HashMap<>();
 
   /** The keys inserted at the position's LSN, as by a COPY; null if an earlier import began it. */
   private @Nullable Set<List<@Nullable String>> keysAtLastLsn;
@@ -224,31 +225,43 @@ public final class EventApplier {
   /** Looks up the keys of the changes that depend on their previous row. */
   private void lookUpRows(List<List<DebeziumChange>> decoded) {
     List<DebeziumChange> changes = decoded.stream().flatMap(List::stream).toList();
+    Set<List<@Nullable String>> replayedKeys = new HashSet<>();
+    for (List<DebeziumChange> eventChanges : decoded) {
+      if (!eventChanges.isEmpty()
+          && replays.needsStoredRows(eventChanges.getFirst().event(), eventChanges)) {
+        eventChanges.forEach(change -> replayedKeys.add(change.key()));
+      }
+    }
     Map<List<@Nullable String>, DebeziumChange> requestsByKey = new LinkedHashMap<>();
     for (int index = 0; index < changes.size(); index++) {
       DebeziumChange change = changes.get(index);
-      if (needsPreviousRow(change, index + 1 < changes.size() ? changes.get(index + 1) : null)) {
+      if ((!change.isDelete() && replayedKeys.contains(change.key()))
+          || needsPreviousRow(change, index + 1 < changes.size() ? changes.get(index + 1) : null)) {
         requestsByKey.putIfAbsent(change.key(), change);
       }
     }
     rowsByKey = target.lookUpRows(List.copyOf(requestsByKey.values()));
     lookedUpKeys = requestsByKey.keySet();
-    ambiguousColumnMasksByKey.clear();
+    deletedRowsByKey.clear();
     changes.stream()
         .filter(change ->
             change.isDelete()
-                && !change.absentFields().isEmpty()
+                && (!change.absentFields().isEmpty() || replayedKeys.contains(change.key()))
                 && !requestsByKey.containsKey(change.key()))
         .gather(Gatherers.windowFixed(DELETE_LOOKUP_KEY_COUNT))
-        .forEach(this::lookUpAmbiguousColumns);
+        .forEach(deletes -> summarizeDeletedRows(deletes, replayedKeys));
   }
 
-  private void lookUpAmbiguousColumns(List<DebeziumChange> deletes) {
+  private void summarizeDeletedRows(
+      List<DebeziumChange> deletes, Set<List<@Nullable String>> replayedKeys) {
     Map<List<@Nullable String>, @Nullable String[]> rows = target.lookUpRows(deletes);
     for (DebeziumChange delete : deletes) {
-      ambiguousColumnMasksByKey.put(
+      @Nullable String[] row = rows.get(delete.key());
+      deletedRowsByKey.put(
           delete.key(),
-          unavailableValues.computeAmbiguousColumnMask(delete, rows.get(delete.key())));
+          new RowSummary(
+              unavailableValues.computeAmbiguousColumnMask(delete, row),
+              replayedKeys.contains(delete.key()) ? hashRow(delete, row) : 0));
     }
   }
 
@@ -265,13 +278,13 @@ public final class EventApplier {
           || (next.kind() == Kind.INSERT
               && next.event().source().path("lsn").equals(change.event().source().path("lsn")));
     }
-    return !change.unavailableColumns().isEmpty()
-        || !change.absentFields().isEmpty()
-        || replays.needsStoredRow(change.event());
+    return !change.unavailableColumns().isEmpty() || !change.absentFields().isEmpty();
   }
 
   private void finishSnapshot(DebeziumEvent event) {
-    snapshots.finishSnapshot(event);
+    if (snapshots.finishSnapshot(event)) {
+      replays.addSnapshotDeletes();
+    }
     writer.commitPosition(buildPosition());
   }
 
@@ -281,7 +294,7 @@ public final class EventApplier {
         lackedDeletedRow,
         duplicateKeys.encodeRows(),
         snapshots.getState(),
-        replays.buildHistory(unmatchedHalves.getDeleteMask(), unmatchedHalves.getInsertMask()));
+        replays.buildHistory(unmatchedHalves));
   }
 
   private void applyEvent(
@@ -296,8 +309,6 @@ public final class EventApplier {
       unmatchedHalves.clearHalves();
     } else if (isFirst) {
       unmatchedHalves.checkHalves();
-    } else if (endsReplay && !replays.hasLateEvents()) {
-      unmatchedHalves.acceptHalves();
     }
     snapshots.addEvent(event, delivery);
     boolean canBeRepeated = !delivery.isFirstDelivery() || order.isAtLastInsert(event, position);
@@ -317,14 +328,16 @@ public final class EventApplier {
     }
     lastEvent = event;
     if (event.operation() == 't') {
-      replays.addAppliedEvent(event, position, delivery, arrival, () -> true);
+      replays.addAppliedEvent(event, position, delivery, arrival, 0);
+      acceptReplayedHalves(endsReplay);
       truncateTable(event, delivery);
       return;
     }
     List<DebeziumChange> applied = new ArrayList<>(changes.size());
-    @Nullable String[] storedRow = null;
+    long rowHashDifference = 0;
     for (DebeziumChange change : changes) {
-      storedRow = rowsByKey.get(change.key());
+      @Nullable String[] storedRow = rowsByKey.get(change.key());
+      RowSummary deletedRow = deletedRowsByKey.get(change.key());
       if (change.kind() == Kind.INSERT || change.kind() == Kind.READ) {
         checkNewRow(change, isAtRecordedDelete);
       }
@@ -337,19 +350,25 @@ public final class EventApplier {
       }
       if (resolved != null) {
         applied.add(resolved);
+        if (replays.needsRowHashes(arrival)) {
+          rowHashDifference +=
+              storedRow == null && deletedRow != null && change.isDelete()
+                  ? -deletedRow.hash()
+                  : computeHashDifference(resolved, storedRow);
+        }
         rowsByKey.compute(change.key(), (_, _) -> resolved.isDelete() ? null : resolved.values());
       }
     }
-    @Nullable String[] previousRow = storedRow;
-    replays.addAppliedEvent(
-        event,
-        position,
-        delivery,
-        arrival,
-        () ->
-            applied.size() > 1
-                || applied.stream().anyMatch(change -> changesRow(change, previousRow)));
+    replays.addAppliedEvent(event, position, delivery, arrival, rowHashDifference);
+    acceptReplayedHalves(endsReplay);
     writer.addEvent(event, applied, buildPosition());
+  }
+
+  /** A late half has changed a row that the rest of the replay does not restore. */
+  private void acceptReplayedHalves(boolean endsReplay) {
+    if (endsReplay && !replays.hasLateEvents() && !replays.isInReplay()) {
+      unmatchedHalves.acceptHalves();
+    }
   }
 
   /** A late insert finds no row, whereas a repeated one can. */
@@ -368,13 +387,16 @@ public final class EventApplier {
     }
   }
 
-  /** Returns true also if {@code storedRow} is null because it was not looked up. */
-  private boolean changesRow(DebeziumChange change, @Nullable String @Nullable [] storedRow) {
-    if (change.isDelete() || storedRow == null) {
-      return !change.isDelete() || storedRow != null || !lookedUpKeys.contains(change.key());
-    }
-    return !Arrays.equals(storedRow, change.values())
-        && target.hashRow(change, storedRow) != target.hashRow(change, change.values());
+  private long computeHashDifference(
+      DebeziumChange change, @Nullable String @Nullable [] storedRow) {
+    @Nullable String[] newRow = change.isDelete() ? null : change.values();
+    return Arrays.equals(storedRow, newRow)
+        ? 0
+        : hashRow(change, newRow) - hashRow(change, storedRow);
+  }
+
+  private long hashRow(DebeziumChange change, @Nullable String @Nullable [] row) {
+    return row == null ? 0 : target.hashRow(change, row);
   }
 
   private void displaceStoredRow(DebeziumChange insert, Delivery delivery, boolean isKeyChange) {
@@ -416,10 +438,10 @@ public final class EventApplier {
   private void trackDelete(
       DebeziumChange change, @Nullable String @Nullable [] deletedRow, Delivery delivery) {
     if (change.isDelete()) {
-      Long storedMask = ambiguousColumnMasksByKey.remove(change.key());
+      RowSummary summary = deletedRowsByKey.remove(change.key());
       long mask =
-          deletedRow == null && storedMask != null
-              ? storedMask
+          deletedRow == null && summary != null
+              ? summary.ambiguousColumnMask()
               : unavailableValues.computeAmbiguousColumnMask(change, deletedRow);
       unavailableValues.checkDelete(change, mask);
       lastDelete = new Delete(change.event().source().path("lsn"), mask);
@@ -484,5 +506,6 @@ public final class EventApplier {
     writer.truncateTable(event, buildPosition());
     unconfirmedValues.removeAllValues();
     rowsByKey.clear();
+    deletedRowsByKey.clear();
   }
 }

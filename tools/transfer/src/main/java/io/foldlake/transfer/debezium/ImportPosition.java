@@ -44,13 +44,17 @@ record ImportPosition(
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record History(
       long lastEventHash,
-      boolean isInReplay,
+      boolean hasRemovedRows,
       boolean hasLateEvents,
       long deleteMask,
-      long insertMask) {}
+      long insertMask,
+      long rowHashDifference,
+      boolean hasChangeAfterReads,
+      @Nullable String maxOffset) {}
 
   History resolveHistory() {
-    return history != null ? history : new History(0, false, false, 0, 0);
+    String maxOffset = progress.equals(LogProgress.START) ? "" : null;
+    return history != null ? history : new History(0, false, false, 0, 0, 0, false, maxOffset);
   }
 
   /** Reads every version. Throws INVALID_ARGUMENT. */

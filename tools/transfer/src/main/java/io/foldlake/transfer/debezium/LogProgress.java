@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     as in a rebuilt source
  * @param readLsn of the last row of a snapshot, or 0
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record LogProgress(
     long lsn, long boundLsn, long transactionId, Kind kind, long maxTimeMillis, long readLsn) {
   static final LogProgress START = new LogProgress(0, 0, 0, Kind.INSERT, 0, 0);

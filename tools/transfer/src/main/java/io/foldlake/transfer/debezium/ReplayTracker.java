@@ -4,22 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
+import io.foldlake.transfer.debezium.EventHashes.Horizon;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a repeated event from a late one of another partition, which a log position cannot. It
- * holds the hashes of this import's recent events. An older event can be either, so it is applied,
- * and the table counts as inside a replay until the last new event is repeated or another follows.
+ * holds the hashes of this import's recent events. An older event can be either, so it is applied.
+ * A complete replay returns every row to its value, in any order of the partitions, so the sum of
+ * the differences between the row hashes is 0 unless events were late or the replay is incomplete.
  */
 final class ReplayTracker {
-  /** Two generations of this many hashes take about 50 MB. */
-  private static final int GENERATION_SIZE = 250_000;
-
   private static final long NOT_APPLIED = -1;
 
   enum Kind {
@@ -43,29 +39,51 @@ final class ReplayTracker {
   private final EventOrder order;
   private final boolean reappliesEvents;
 
-  /** By hash, the value of {@link #earlierEventCount} at the event's last application. */
-  private Map<Long, Long> countsByHash = new HashMap<>();
+  /** A count is the value of {@link #earlierEventCount} at the event's last application. */
+  private final EventHashes hashes;
 
-  private Map<Long, Long> olderCountsByHash = Map.of();
   private long earlierEventCount;
-
-  /** Includes every applied event that the maps lack. */
-  private LogProgress horizon;
-
-  private LogProgress nextHorizon;
+  private @Nullable String maxOffset;
   private long lastEventHash;
   private long appliedEventHash;
-  private boolean isInReplay;
+  private long rowHashDifference;
+
+  /**
+   * Whether a repeated truncate or snapshot has deleted rows, which the difference omits. Both need
+   * a single partition, so the replay ends with the last new event or with the next one.
+   */
+  private boolean hasRemovedRows;
+
+  /** Whether the last applied event can precede others that the table has. */
+  private boolean isBehind;
+
+  /** Whether a change can follow the reads at the latest time. */
+  private boolean hasChangeAfterReads;
+
+  private long maxTimeMillis;
   private boolean hasLateEvents;
 
   ReplayTracker(EventOrder order, ImportPosition.History start, boolean reappliesEvents) {
     this.order = order;
     this.reappliesEvents = reappliesEvents;
-    horizon = order.getProgress();
-    nextHorizon = horizon;
+    maxOffset = start.maxOffset();
+    hashes = new EventHashes(this::getCurrentHorizon);
     lastEventHash = start.lastEventHash();
-    isInReplay = start.isInReplay() && !reappliesEvents;
+    rowHashDifference = reappliesEvents ? 0 : start.rowHashDifference();
+    hasRemovedRows = start.hasRemovedRows() && !reappliesEvents;
+    isBehind = isInReplay();
+    hasChangeAfterReads = start.hasChangeAfterReads();
+    maxTimeMillis = order.getProgress().maxTimeMillis();
     hasLateEvents = start.hasLateEvents();
+  }
+
+  private Horizon getCurrentHorizon() {
+    return new Horizon(order.getProgress(), maxOffset);
+  }
+
+  /** Returns whether rows can differ from their values before the repeated events. */
+  boolean isInReplay() {
+    return rowHashDifference != 0 || hasRemovedRows;
   }
 
   /** Returns whether events have arrived out of log order, as from several partitions. */
@@ -73,13 +91,20 @@ final class ReplayTracker {
     return hasLateEvents;
   }
 
-  /** Returns whether {@link #addAppliedEvent} can ask if {@code event} changes its row. */
-  boolean needsStoredRow(DebeziumEvent event) {
-    return !isInReplay
-        && !reappliesEvents
-        && event.getTimeMillis() <= horizon.maxTimeMillis()
-        && (!isLatestRead(event) || event.isLastReadOfTable())
-        && isBeforeHorizon(event, order.findPosition(event));
+  /** Returns whether {@link #needsRowHashes} can hold for an event of the next batch. */
+  boolean needsStoredRows(DebeziumEvent event, List<DebeziumChange> changes) {
+    if (reappliesEvents || event.getTimeMillis() > order.getProgress().maxTimeMillis()) {
+      return false;
+    }
+    EventPosition position = order.findPosition(event);
+    return canIncludeEvent(getCurrentHorizon(), event, position)
+        && (canIncludeEvent(hashes.getHorizon(), event, position)
+            || isSeen(hashEvent(event, position, changes), event, position));
+  }
+
+  /** Returns whether {@link #addAppliedEvent} needs the difference that an event makes. */
+  boolean needsRowHashes(Arrival arrival) {
+    return !reappliesEvents && arrival.kind() != Kind.FIRST;
   }
 
   Arrival classifyEvent(
@@ -95,17 +120,21 @@ final class ReplayTracker {
         event.operation() == 'c' || event.operation() == 'r'
             ? hashTexts(hash, Arrays.asList(changes.getFirst().values()))
             : hash;
-    boolean isSeen = findCount(hash) != null;
-    Long count = findCount(contentHash);
+    boolean isSeen = isSeen(hash, event, position);
+    Long count = hashes.findCount(contentHash);
     Kind kind;
     if (count != null && count == earlierEventCount && position != null && !reappliesEvents) {
       kind = Kind.REDUNDANT;
-    } else if (!isSeen && !isBeforeHorizon(event, position)) {
+    } else if (!isSeen && !canIncludeEvent(hashes.getHorizon(), event, position)) {
       kind = Kind.FIRST;
     } else {
-      kind = delivery == Delivery.NEW || isLatestRead(event) ? Kind.LATEST : Kind.EARLIER;
+      kind = delivery == Delivery.NEW || isLatest(event, position) ? Kind.LATEST : Kind.EARLIER;
     }
     return new Arrival(kind, hash, contentHash, isSeen);
+  }
+
+  private boolean isSeen(long hash, DebeziumEvent event, @Nullable EventPosition position) {
+    return hashes.containsHash(hash, end -> canIncludeEvent(end, event, position));
   }
 
   /** A restarted connector sends another previous commit, so the hash omits it. */
@@ -141,25 +170,32 @@ final class ReplayTracker {
     return KeyHash.hashLong(seed ^ KeyHash.hashBytes(bytes, 0, bytes.length));
   }
 
-  private @Nullable Long findCount(long hash) {
-    Long count = countsByHash.get(hash);
-    return count != null ? count : olderCountsByHash.get(hash);
-  }
-
-  private boolean isBeforeHorizon(DebeziumEvent event, @Nullable EventPosition position) {
+  private static boolean canIncludeEvent(
+      Horizon horizon, DebeziumEvent event, @Nullable EventPosition position) {
     if (position != null) {
-      return horizon.canIncludeEvent(position, event.operation());
+      return horizon.progress().canIncludeEvent(position, event.operation());
     }
-    // Many new events share the latest time, which has a resolution of seconds in MySQL.
-    long timeMillis = event.getTimeMillis();
-    return timeMillis != 0
-        && timeMillis <= horizon.maxTimeMillis()
-        && timeMillis < order.getProgress().maxTimeMillis();
+    return event.getTimeMillis() != 0
+        && event.getTimeMillis() <= horizon.progress().maxTimeMillis()
+        && (horizon.maxOffset() == null
+            || LogOffsets.encodeOffset(event).compareTo(horizon.maxOffset()) <= 0);
   }
 
-  /** The rows of a snapshot share one position and time. */
-  private boolean isLatestRead(DebeziumEvent event) {
-    return event.operation() == 'r' && event.getTimeMillis() >= order.getProgress().maxTimeMillis();
+  /**
+   * The rows of a snapshot share one time. So do many changes, since it has a resolution of seconds
+   * in MySQL. A connector's changes without an offset have no order within that time.
+   */
+  private boolean isLatest(DebeziumEvent event, @Nullable EventPosition position) {
+    if (event.getTimeMillis() < order.getProgress().maxTimeMillis()) {
+      return false;
+    }
+    if (event.operation() == 'r' || position != null) {
+      return event.operation() == 'r' && !hasChangeAfterReads;
+    }
+    String offset = LogOffsets.encodeOffset(event);
+    return offset.isEmpty()
+        ? !event.isFromOtherDatabase()
+        : maxOffset == null || offset.equals(maxOffset);
   }
 
   /** Returns whether an event repeats the last new one, which ends a replay. */
@@ -171,67 +207,99 @@ final class ReplayTracker {
 
   void addSkippedEvent(Arrival arrival) {
     if (!arrival.isSeen()) {
-      recordHash(arrival.hash(), NOT_APPLIED);
+      hashes.addHash(arrival.hash(), NOT_APPLIED);
     }
   }
 
+  /** {@code difference} is the sum of the new rows' hashes minus that of the replaced rows'. */
   void addAppliedEvent(
       DebeziumEvent event,
       @Nullable EventPosition position,
       Delivery delivery,
       Arrival arrival,
-      BooleanSupplier changesRow) {
+      long difference) {
+    boolean isLastEvent = arrival.kind() == Kind.FIRST || isLastEvent(arrival, position);
     if (arrival.kind() == Kind.FIRST) {
       hasLateEvents |= delivery == Delivery.REPEATED && event.operation() != 'r';
       lastEventHash = arrival.hash();
-      isInReplay = false;
-    } else if (isLastEvent(arrival, position)) {
-      isInReplay = false;
-    } else if (arrival.kind() == Kind.EARLIER) {
-      isInReplay = isInReplay || (!reappliesEvents && changesRow.getAsBoolean());
-    } else if (!isInReplay
-        && (event.operation() != 'r' || event.isLastReadOfTable())
-        && changesRow.getAsBoolean()) {
+      hasChangeAfterReads =
+          event.operation() != 'r'
+              || (hasChangeAfterReads
+                  && !event.isFirstSnapshotRead()
+                  && event.getTimeMillis() <= maxTimeMillis);
+    } else if (arrival.kind() == Kind.EARLIER || isInReplay()) {
+      rowHashDifference += difference;
+      hasRemovedRows |= event.operation() == 't' && !reappliesEvents;
+    } else if (difference != 0 && (event.operation() != 'r' || event.isLastReadOfTable())) {
       // The event continues the snapshot or COPY in which an earlier import ended.
       lastEventHash = arrival.hash();
     }
+    if ((hasRemovedRows && isLastEvent)
+        || (arrival.kind() == Kind.FIRST && event.isFirstSnapshotRead())) {
+      endReplay();
+    }
+    if (position == null) {
+      addOffset(event);
+    }
+    isBehind = arrival.kind() == Kind.EARLIER && !isLastEvent;
+    maxTimeMillis = order.getProgress().maxTimeMillis();
     appliedEventHash = arrival.hash();
     if (arrival.hash() != 0) {
-      recordHash(arrival.hash(), earlierEventCount);
-      recordHash(arrival.contentHash(), earlierEventCount);
+      hashes.addHash(arrival.hash(), earlierEventCount);
+      hashes.addHash(arrival.contentHash(), earlierEventCount);
     }
     if (arrival.kind() == Kind.EARLIER) {
       earlierEventCount++;
     }
   }
 
-  private void recordHash(long hash, long count) {
-    countsByHash.put(hash, count);
-    if (countsByHash.size() == GENERATION_SIZE) {
-      horizon = nextHorizon;
-      nextHorizon = order.getProgress();
-      olderCountsByHash = countsByHash;
-      countsByHash = new HashMap<>();
+  private void addOffset(DebeziumEvent event) {
+    String offset = LogOffsets.encodeOffset(event);
+    // After a failover, the offsets of a source can start again.
+    boolean replacesOffset =
+        (maxOffset == null || reappliesEvents)
+            ? event.getTimeMillis() >= order.getProgress().maxTimeMillis() && !offset.isEmpty()
+            : offset.compareTo(maxOffset) > 0;
+    if (replacesOffset) {
+      maxOffset = offset;
     }
+  }
+
+  /** Records that the snapshot which the last applied event ends has deleted keys. */
+  void addSnapshotDeletes() {
+    if (!isBehind || reappliesEvents) {
+      endReplay();
+    } else {
+      hasRemovedRows = true;
+    }
+  }
+
+  private void endReplay() {
+    rowHashDifference = 0;
+    hasRemovedRows = false;
   }
 
   /** Throws INVALID_ARGUMENT if the input, whose last event is given, can end inside a replay. */
   void checkInputEnd(long lineNumber) {
-    if (isInReplay) {
+    if (isInReplay()) {
       throw FoldlakeException.invalidArgument(
-          "line=%d precedes the last imported event, so rows can be at earlier values; if the input ends"
-              + " inside a replay, continue with its next event; if the events arrived late from another"
-              + " partition, repeat them with --reapply-events",
+          "line=%d ends the input after events that precede an imported one, so rows can be at earlier values;"
+              + " if the input ends inside a replay, continue with its next event; if the events arrived late"
+              + " from another partition, or the table was restored or edited, repeat from that line with"
+              + " --reapply-events",
           lineNumber);
     }
   }
 
-  ImportPosition.History buildHistory(long deleteMask, long insertMask) {
+  ImportPosition.History buildHistory(UnmatchedHalves halves) {
     return new ImportPosition.History(
         reappliesEvents ? appliedEventHash : lastEventHash,
-        isInReplay,
+        hasRemovedRows,
         hasLateEvents,
-        deleteMask,
-        insertMask);
+        halves.getDeleteMask(),
+        halves.getInsertMask(),
+        rowHashDifference,
+        hasChangeAfterReads,
+        maxOffset);
   }
 }

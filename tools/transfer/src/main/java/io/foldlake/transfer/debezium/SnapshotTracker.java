@@ -180,10 +180,10 @@ final class SnapshotTracker {
   }
 
   /**
-   * Deletes or refuses the keys that the unfinished snapshot lacks. {@code event} is the one to
-   * repeat after the INVALID_ARGUMENT that this can throw.
+   * Deletes or refuses the keys that the unfinished snapshot lacks, and returns whether it can have
+   * deleted any. {@code event} is the one to repeat after the INVALID_ARGUMENT that this can throw.
    */
-  void finishSnapshot(DebeziumEvent event) {
+  boolean finishSnapshot(DebeziumEvent event) {
     State snapshot = Objects.requireNonNull(state);
     writer.awaitChanges();
     boolean deletesKeys = isComplete() && options.missingKeyAction() == MissingKeyAction.DELETE;
@@ -211,10 +211,12 @@ final class SnapshotTracker {
           e);
     }
     // An earlier import can have deleted keys before it was interrupted.
-    if (deletedCount > 0 || (isComplete() && !hasAppliedFirstRow)) {
+    boolean canHaveDeletedKeys = deletedCount > 0 || (isComplete() && !hasAppliedFirstRow);
+    if (canHaveDeletedKeys) {
       order.setBarrier(new ReplayBarrier(Objects.requireNonNull(snapshot.barrier()), deletesKeys));
     }
     state = State.createFinished(snapshot.id());
+    return deletesKeys && canHaveDeletedKeys;
   }
 
   private FoldlakeException createMissingKeyError(DebeziumEvent event, String key) {

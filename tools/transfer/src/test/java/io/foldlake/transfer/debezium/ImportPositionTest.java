@@ -26,7 +26,14 @@ class ImportPositionTest {
             new SnapshotTracker.State(
                 Integer.MIN_VALUE, SnapshotTracker.Stage.NO_FIRST_ROW, Long.MAX_VALUE, progress),
             new ImportPosition.History(
-                Long.MIN_VALUE, false, false, Long.MIN_VALUE, Long.MIN_VALUE));
+                Long.MIN_VALUE,
+                false,
+                false,
+                Long.MIN_VALUE,
+                Long.MIN_VALUE,
+                Long.MIN_VALUE,
+                false,
+                "9".repeat(LogOffsets.MAX_LENGTH)));
     assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
     assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
   }
