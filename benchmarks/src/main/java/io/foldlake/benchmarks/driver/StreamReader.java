@@ -14,6 +14,7 @@ import io.foldlake.client.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamReader {
   private static final Duration END_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * A driver has many more subtasks than cores. If all of them hashed a backlog at once, they would
+   * starve the JIT compiler of a new process. See journal/cold-readers.md.
+   */
+  private static final Semaphore HASHING_PERMITS =
+      new Semaphore(Runtime.getRuntime().availableProcessors());
 
   /**
    * The state of a subtask. The folds of the subtasks of one reader add up to the table.
@@ -75,12 +83,17 @@ final class StreamReader {
         if (batch.isEndOfSnapshot()) {
           recordDecoding(clock.getElapsedMicros());
         }
-        fold = fold.addDigest(hasher.computeDigest(batch.rows()));
-        if (bucketChecker != null) {
-          bucketChecker.checkKeys(batch.rows());
-        }
-        if (audit != null) {
-          audit.applyChanges(batch.rows());
+        HASHING_PERMITS.acquireUninterruptibly();
+        try {
+          fold = fold.addDigest(hasher.computeDigest(batch.rows()));
+          if (bucketChecker != null) {
+            bucketChecker.checkKeys(batch.rows());
+          }
+          if (audit != null) {
+            audit.applyChanges(batch.rows());
+          }
+        } finally {
+          HASHING_PERMITS.release();
         }
         if (batch.isEndOfSnapshot()) {
           if (audit != null) {
