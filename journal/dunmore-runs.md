@@ -98,3 +98,15 @@ Delivery p99 was 34 s in the first minute and 4 to 5 s in the last three; 950 ms
 
 - Every gateway followed every side table, because clients sent their requests for locations to each in turn.
 - Encoding for single streams took 15% of the CPU time. With 15 owners, most jobs have more subtasks than owners, which the full size does not.
+
+## A lost machine at a quarter of the size
+
+cf7fb17f on set A after a full restart, with 16 subtasks, for 300 s. The run was verified. Successors took the buckets of a destroyed owner in about 3 s, with a longest apply of 1.3 s, and its copies were repaired within 100 s.
+
+Its delivery figures say nothing about the fault: one driver stalled for 4 to 8 s every 11 s, before the fault too, and again on a table of 20 million rows. The same work took that machine 2.4 times the CPU time of another,
+so its four cores were saturated. I first suspected its collector and the servers' scans.
+
+## Fifth and sixth question
+
+Does the full `dunmore` hold for its whole hour, with a reader 30 minutes behind and a machine destroyed? And what does a quarter of `peak` reach? Only the 60 and the 50 servers that the targets name can answer that.
+`dunmore` gets 16 drivers instead of 12, since one saturated driver sets the delivery figures of a whole run.
