@@ -57,6 +57,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Single lookups](lookup-path.md)
 - [Lookups with a minimum snapshot](min-snapshot-lookups.md)
 - [The strict lookup path](strict-lookups.md)
+- [The analysts' CPU time](analyst-cpu.md)
 - [What a single stream fetches](single-stream.md)
 - [Forty readers on small machines](fan-out.md)
 - [Reading changes and keys from their owners](partitioned-delivery.md)

@@ -26,7 +26,7 @@ other causes.
 ## Decisions
 
 - **Packing.** A new connection goes to the first event loop with fewer than 64 connections that is under 60% busy. A fixed count of one
-  would cap a large gateway at one core of network I/O. The first limit, 32, was too low, because a client also keeps idle connections.
+  would cap a large gateway at one core of network I/O. The first limit, 32, was too low, because a client also keeps idle connections. It was later [raised to 128](analyst-cpu.md).
 - **Moderation.** Above 2,500 socket events a second, a loop polls every 0.8 ms. Senders then wake nobody, and replies need no
   `eventfd` write. If the rate falls under moderation, callers are waiting for their replies, and it is off for a second.
 - **Traffic classes.** Small lookups and head reads have one connection and one I/O thread of their own at both ends. The answering side

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read costs more than a lookup, so concurrent callers' reads are an interval apart. The
  * interval grows while requests still arrive late in it, and otherwise shrinks, so that callers
- * that wait for their replies are hardly delayed. See journal/strict-lookups.md.
+ * that wait for their replies are hardly delayed. See journal/analyst-cpu.md and
+ * journal/strict-lookups.md.
  */
 final class HeadReader<T> {
   private static final long MIN_INTERVAL_NANOS = 250_000;
