@@ -42,6 +42,7 @@ public final class BatchCompressor {
       new LinkedBlockingDeque<>(8);
 
   private final ZstdCompressCtx zstdContext = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+  private ColumnPacker columnPacker = createPacker();
   private byte[] plain = new byte[0];
   private byte[] compressed = new byte[0];
 
@@ -51,18 +52,22 @@ public final class BatchCompressor {
   public static EncodedBatch compressBatch(
       List<ColumnDefinition> definitions, RowBatch rows, BufferEncoding encoding) {
     BatchCompressor compressor = acquireCompressor();
-    ColumnPacker packer =
-        encoding == BufferEncoding.PACKED
-            ? new ColumnPacker(sample -> compressor.compressBuffer(sample, true))
-            : null;
+    ColumnPacker packer = encoding == BufferEncoding.PACKED ? compressor.columnPacker : null;
     List<EncodedColumn> columns = new ArrayList<>(definitions.size());
     for (int index = 0; index < definitions.size(); index++) {
       columns.add(
           compressor.compressColumn(
               definitions.get(index).type(), rows.columns().get(index), packer));
     }
+    if (compressor.columnPacker.getScratchBytes() > 2 * MAX_RETAINED_COLUMN_BYTES) {
+      compressor.columnPacker = compressor.createPacker();
+    }
     compressor.releaseCompressor();
     return new EncodedBatch(rows.rowCount(), columns, true);
+  }
+
+  private ColumnPacker createPacker() {
+    return new ColumnPacker(sample -> compressBuffer(sample, true));
   }
 
   /** Converts a compressed batch to {@link BufferEncoding#ZSTD}, and keeps its zstd frames. */

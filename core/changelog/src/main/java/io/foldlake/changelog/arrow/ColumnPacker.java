@@ -36,6 +36,10 @@ final class ColumnPacker {
     this.sampleCompressor = sampleCompressor;
   }
 
+  long getScratchBytes() {
+    return packer.getScratchBytes();
+  }
+
   /**
    * Returns for each buffer of {@code plain} its packed content without the prefix, or null if it
    * is not packed. The packed buffers of one field are smaller in sum than their plain ones.

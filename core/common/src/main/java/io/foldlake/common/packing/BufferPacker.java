@@ -21,6 +21,14 @@ public final class BufferPacker {
 
   private final IntegerPacker integers = new IntegerPacker();
   private long[] values = new long[0];
+  private int[] entryCodes = new int[0];
+
+  /** Returns the size of the arrays that this packer keeps between calls. */
+  public long getScratchBytes() {
+    return (long) Long.BYTES * values.length
+        + (long) Integer.BYTES * entryCodes.length
+        + integers.getScratchBytes();
+  }
 
   /** Packs little-endian values of {@code valueBytes} each, which is 1, 2, 4, 8 or 16. */
   public byte[] packValues(byte[] plain, int valueBytes) {
@@ -68,7 +76,10 @@ public final class BufferPacker {
    */
   public byte[] packCodes(char[] codes, int[] entryOffsets, byte[] entryData, int dictionarySize) {
     values = PackedFormat.reserveLongs(values, codes.length);
-    int[] entryRows = new int[codes.length];
+    if (entryCodes.length < codes.length) {
+      entryCodes = new int[values.length];
+    }
+    int[] entryRows = entryCodes;
     int entryCount = renumberCodes(codes, dictionarySize, entryRows);
     if (entryCount < 0) {
       entryCount = 0;

@@ -31,6 +31,11 @@ final class IntegerPacker {
   private byte[] output = new byte[0];
   private int position;
 
+  long getScratchBytes() {
+    return output.length
+        + Arrays.stream(scratch).mapToLong(values -> (long) Long.BYTES * values.length).sum();
+  }
+
   /** Returns the bytes written since the last call. */
   byte[] takeOutput() {
     byte[] bytes = Arrays.copyOf(output, position);
@@ -77,20 +82,9 @@ final class IntegerPacker {
     writeByte(width);
     int byteCount = (count * width + 7) / Byte.SIZE;
     reserveBytes(byteCount);
-    byte[] bytes = output;
-    long word = 0;
-    for (int index = 0, offset = position, usedBits = 0; width > 0 && index < count; index++) {
-      long value = values[index] - base;
-      word |= value << usedBits;
-      usedBits += width;
-      if (usedBits >= Long.SIZE) {
-        setWord(bytes, offset, word);
-        offset += Long.BYTES;
-        usedBits -= Long.SIZE;
-        word = value >>> 1 >>> (width - usedBits - 1);
-      }
+    if (width > 0) {
+      BitWriter.writeValues(values, count, base, width, output, position);
     }
-    setWord(bytes, position + count * width / Long.SIZE * Long.BYTES, word);
     position += byteCount;
   }
 
