@@ -4,12 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link BytesColumn} as codes of a dictionary. Immutable. */
 public final class DictionaryCodes {
+  private static final int BLOCK_SHIFT = 7;
+  private static final int BLOCK_ROW_COUNT = 1 << BLOCK_SHIFT;
+
   private final StringDictionary dictionary;
   private final char[] values;
 
   // Racing threads compute equal results, and a column has only final fields.
   private @Nullable BytesColumn decodedValues;
-  private int totalLength = -1;
+
+  /** The size of the values before each block of rows, and then of all values. */
+  private volatile long @Nullable [] blockOffsets;
 
   DictionaryCodes(StringDictionary dictionary, char[] values) {
     this.dictionary = dictionary;
@@ -76,18 +81,41 @@ public final class DictionaryCodes {
   }
 
   long sumLengths(int from, int to) {
-    boolean isTotal = to - from == values.length;
-    int knownLength = totalLength;
-    if (isTotal && knownLength >= 0) {
-      return knownLength;
+    if (to - from == values.length) {
+      long[] offsets = getBlockOffsets();
+      return offsets[offsets.length - 1];
     }
+    if (to - from <= 2 * BLOCK_ROW_COUNT) {
+      return addUpLengths(from, to);
+    }
+    long[] offsets = getBlockOffsets();
+    return offsets[to >>> BLOCK_SHIFT]
+        + addUpLengths(to & -BLOCK_ROW_COUNT, to)
+        - offsets[from >>> BLOCK_SHIFT]
+        - addUpLengths(from & -BLOCK_ROW_COUNT, from);
+  }
+
+  private long[] getBlockOffsets() {
+    long[] offsets = blockOffsets;
+    if (offsets == null) {
+      offsets = new long[Math.ceilDiv(values.length, BLOCK_ROW_COUNT) + 1];
+      for (int block = 1; block < offsets.length; block++) {
+        int from = (block - 1) << BLOCK_SHIFT;
+        offsets[block] =
+            offsets[block - 1]
+                + addUpLengths(from, Math.min(values.length, from + BLOCK_ROW_COUNT));
+      }
+      blockOffsets = offsets;
+    }
+    return offsets;
+  }
+
+  /** Reads each code of a range of at most two blocks. */
+  private int addUpLengths(int from, int to) {
     int[] entryOffsets = dictionary.getEntries().offsets();
-    long sum = 0;
+    int sum = 0;
     for (int row = from; row < to; row++) {
       sum += entryOffsets[values[row] + 1] - entryOffsets[values[row]];
-    }
-    if (isTotal && sum <= Integer.MAX_VALUE) {
-      totalLength = (int) sum;
     }
     return sum;
   }

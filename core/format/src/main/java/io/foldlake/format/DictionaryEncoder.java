@@ -37,6 +37,16 @@ public final class DictionaryEncoder {
       return (int) (((mixed ^ (mixed >>> 32)) * 0xC2B2AE3D27D4EB4FL) >>> 40) & (slots.length - 1);
     }
 
+    /** Probes only the first slot, which has most short values, without a loop or a call. */
+    int findInlineCode(long low, long high) {
+      int code = slots[getFirstSlot(low, high)] - 1;
+      return high >= 0
+              && Integer.compareUnsigned(code, entries.rowCount()) < 0
+              && ((signatures[2 * code] ^ low) | (signatures[2 * code + 1] ^ high)) == 0
+          ? code
+          : ABSENT;
+    }
+
     int findCode(long low, long high, BytesColumn values, int row) {
       int firstSlot = getFirstSlot(low, high);
       for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
@@ -113,7 +123,10 @@ public final class DictionaryEncoder {
       } else {
         low = KeyHash.hashBytes(data, start, end);
       }
-      int code = current.findCode(low, high, values, row);
+      int code = current.findInlineCode(low, high);
+      if (code == ABSENT) {
+        code = current.findCode(low, high, values, row);
+      }
       if (code == ABSENT) {
         code = findOrAddEntry(low, high, values, row);
         if (code == ABSENT) {

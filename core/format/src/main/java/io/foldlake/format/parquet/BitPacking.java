@@ -137,9 +137,16 @@ final class BitPacking {
   static long sumValues(byte[] data, int start, int bitWidth, int fromIndex, int toIndex) {
     long mask = (1L << bitWidth) - 1;
     long sum = 0;
-    for (int bitOffset = fromIndex * bitWidth, end = toIndex * bitWidth;
-        bitOffset < end;
-        bitOffset += bitWidth) {
+    int bitOffset = fromIndex * bitWidth;
+    int end = toIndex * bitWidth;
+    if (2 * bitWidth <= MAX_BIT_WIDTH) {
+      // Clears the second value of the last pair if the count is odd.
+      for (; bitOffset < end; bitOffset += 2 * bitWidth) {
+        long bits = getBits(data, start, bitOffset);
+        sum += (bits & mask) + ((bits >>> bitWidth) & mask & ((bitOffset + bitWidth - end) >> 31));
+      }
+    }
+    for (; bitOffset < end; bitOffset += bitWidth) {
       sum += getBits(data, start, bitOffset) & mask;
     }
     return sum;
