@@ -29,6 +29,11 @@ public interface Membership {
     return false;
   }
 
+  /** Returns {@code timeout}, which suits a fast network, extended by the measured delay. */
+  default Duration addNetworkDelay(Duration timeout) {
+    return timeout;
+  }
+
   /** Calls {@code listener}, which must not block, after each change of the view. */
   void addViewListener(Consumer<ClusterView> listener);
 

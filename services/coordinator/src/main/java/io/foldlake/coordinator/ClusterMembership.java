@@ -108,6 +108,11 @@ public final class ClusterMembership implements Membership, AutoCloseable {
         && client.getScheduler().getNanoTime() - answeredAtNanos <= duration.toNanos();
   }
 
+  @Override
+  public Duration addNetworkDelay(Duration timeout) {
+    return client.getConnection().addNetworkDelay(timeout);
+  }
+
   /** Makes all nodes see this one as draining until its next start. The placement map stays. */
   public void announceStop() {
     isStopping = true;

@@ -95,8 +95,7 @@ final class LeaderConnection {
     Backoff backoff = new Backoff(scheduler, REQUEST_TIMEOUT);
     RetryBudget budget = scheduler.getRetryBudget();
     long attemptedTerm = -1;
-    Duration attemptTimeout =
-        firstAttemptTimeout.plusMillis(NETWORK_DELAYS_PER_ATTEMPT * getNetworkDelayMillis());
+    Duration attemptTimeout = addNetworkDelay(firstAttemptTimeout);
     RuntimeException lastFailure = null;
     while (backoff.hasTimeLeft()) {
       CompletableFuture<LeaderInfo> discovery = getLeader();
@@ -171,6 +170,10 @@ final class LeaderConnection {
 
   void recordHeartbeatTime(long nanos) {
     heartbeatTime.addSample(nanos);
+  }
+
+  Duration addNetworkDelay(Duration timeout) {
+    return timeout.plusMillis(NETWORK_DELAYS_PER_ATTEMPT * getNetworkDelayMillis());
   }
 
   /** Returns how much longer the recent heartbeats took than they do on a fast network. */

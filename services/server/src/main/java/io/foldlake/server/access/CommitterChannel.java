@@ -229,7 +229,7 @@ final class CommitterChannel {
                   CommitterProtocol.OPEN,
                   new CommitterProtocol.OpenRequest(
                       table.tableId(), context.getLocalNodeId(), bucketOwners),
-                  OPEN_TIMEOUT)
+                  context.membership().addNetworkDelay(OPEN_TIMEOUT))
               .exceptionally(_ -> null)
               .join();
     }
@@ -306,7 +306,7 @@ final class CommitterChannel {
             current.nodeId,
             CommitterProtocol.CLOSE,
             new CommitterProtocol.CloseRequest(current.opened.sessionId()),
-            OPEN_TIMEOUT);
+            context.membership().addNetworkDelay(OPEN_TIMEOUT));
     scheduler.schedule(RECONNECT_INTERVAL, this::runChannel);
   }
 
@@ -401,7 +401,10 @@ final class CommitterChannel {
 
   /** The end of a session loses its commits, and with them the work of all owners in that round. */
   private synchronized Duration extendTimeout(Session current, Duration timeout) {
-    return timeout.plusNanos(GracePeriod.computeNanos(current.sentBytes));
+    return context
+        .membership()
+        .addNetworkDelay(timeout)
+        .plusNanos(GracePeriod.computeNanos(current.sentBytes));
   }
 
   private void deliverOutcome(Session current, CommitterProtocol.CommitOutcome outcome) {

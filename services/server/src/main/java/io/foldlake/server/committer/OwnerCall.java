@@ -115,7 +115,7 @@ final class OwnerCall {
               nodeId,
               OwnerProtocol.PROBE,
               new OwnerProtocol.ProbeRequest(request.requestId()),
-              PROBE_TIMEOUT);
+              context.membership().addNetworkDelay(PROBE_TIMEOUT));
     }
     return gracePeriod.hasExpired(
         probeFailureCount >= probeFailureLimit || context.isSuspected(nodeId), nowNanos);

@@ -479,7 +479,10 @@ final class Preparer {
       if (!isDone && ping == null && ++checkCount % CHECKS_PER_PING == 0) {
         ping =
             context.callNode(
-                group.gatewayNodeId(), StagingProtocol.PING, new Empty(), PING_TIMEOUT);
+                group.gatewayNodeId(),
+                StagingProtocol.PING,
+                new Empty(),
+                context.membership().addNetworkDelay(PING_TIMEOUT));
       }
     } while (!isDone
         && !gracePeriod.hasExpired(

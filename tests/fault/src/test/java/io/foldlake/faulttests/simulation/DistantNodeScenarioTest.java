@@ -58,9 +58,24 @@ class DistantNodeScenarioTest {
         });
   }
 
-  /** From 500 ms on, a gateway cannot open a session with a committer on another node. */
   @ParameterizedTest
-  @ValueSource(ints = {150, 400})
+  @ValueSource(ints = {150, 400, 600})
+  void commitsThroughEachGatewayWhileAllNodesAreDistant(int roundTripMillis) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          setAllRoundTrips(scenario, roundTripMillis);
+          scenario.sleepSeconds(10);
+          for (SimulatedNode gateway : scenario.cluster.getNodes()) {
+            scenario.sendCommit(gateway, null, 0, putRange(0, 8, gateway.getNodeId()));
+          }
+          setAllRoundTrips(scenario, 0);
+          assertThat(scenario.readChanges()).contains("+I 0=n0", "+U 0=n1", "+U 0=n2", "+U 0=n3");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400, 600})
   void commitsAndReplacesACommitterWhileAllNodesAreDistant(int roundTripMillis) {
     runScenario(
         Map.of(),
