@@ -71,6 +71,7 @@ final class OwnerAssignment {
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
   private List<String> reservedCoordinators = List.of();
+  private @Nullable String spareCommitter;
   private List<List<String>> bucketReplicas = List.of();
   private List<String> targetOwners = List.of();
   private List<String> availableGateways = List.of();
@@ -186,6 +187,9 @@ final class OwnerAssignment {
       areHintsDue = true;
       reservedCoordinators =
           OwnerPlacement.selectReservedCoordinators(view, workers, bucketBytes.length);
+      spareCommitter =
+          OwnerPlacement.findSpareCommitter(
+              view, table.tableId(), context.getLocalNodeId(), bucketBytes.length);
       availableWorkers = new HashSet<>(workers);
       availableWorkers.removeAll(excludedUntilNanos.keySet());
       bucketReplicas = listReplicas();
@@ -306,8 +310,15 @@ final class OwnerAssignment {
         && view.placement().getCurrentGeneration().members().size() >= storageNodeCount;
   }
 
-  /** Continues from the owners of an earlier term, whose caches are warm. */
+  /**
+   * Continues from the owners of an earlier term, whose caches are warm. Their number can result
+   * from a load that this term has not measured.
+   */
   void adoptOwners(List<String> owners) {
+    int adoptedCount = Set.copyOf(owners).size();
+    while (ownerCount < adoptedCount) {
+      ownerCount *= 2;
+    }
     setBucketOwners(BucketNumbers.convertOwners(owners, bucketBytes.length));
     inputs = null;
   }
@@ -340,12 +351,12 @@ final class OwnerAssignment {
   }
 
   /**
-   * Returns whether {@code worker} is this committer or a coordinator, and is to hand over its
-   * buckets.
+   * Returns whether {@code worker} is this committer, its spare or a coordinator, and is to hand
+   * over its buckets.
    */
   private boolean isReserved(String worker) {
     return reservedCoordinators.contains(worker)
-        || (worker.equals(context.getLocalNodeId())
+        || ((worker.equals(context.getLocalNodeId()) || worker.equals(spareCommitter))
             && OwnerPlacement.shouldReserveCommitter(
                 Math.min(ownerCount, availableWorkers.size()), bucketBytes.length));
   }

@@ -55,6 +55,23 @@ final class OwnerPlacement {
         : List.of();
   }
 
+  /**
+   * Returns the most preferred committer other than {@code committerNodeId}, or null if it must own
+   * buckets, as in {@link #shouldReserveCommitter}. The two are each other's spare, so a change of
+   * committer moves no bucket. A draining one stays the spare, since it usually restarts.
+   */
+  static @Nullable String findSpareCommitter(
+      ClusterView view, String tableId, String committerNodeId, int bucketCount) {
+    List<String> workers = rankWorkers(view, tableId);
+    int reservedCount = selectReservedCoordinators(view, workers, bucketCount).size() + 2;
+    return canReserveWorkers(reservedCount, workers.size(), bucketCount)
+        ? rankNodes(view, tableId, node -> node.roles().contains(NodeRole.WORKER)).stream()
+            .filter(nodeId -> !nodeId.equals(committerNodeId) && !isCoordinator(view, nodeId))
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
   private static boolean canReserveWorkers(int reservedCount, int workerCount, int bucketCount) {
     return workerCount >= Math.max(MIN_OWNER_COUNT_FOR_RESERVATION, reservedCount + 1)
         && Math.ceilDiv(bucketCount, workerCount - reservedCount)
@@ -88,8 +105,13 @@ final class OwnerPlacement {
   }
 
   static List<String> rankNodes(ClusterView view, String tableId, NodeRole role) {
+    return rankNodes(view, tableId, node -> node.roles().contains(role) && !node.isDraining());
+  }
+
+  private static List<String> rankNodes(
+      ClusterView view, String tableId, Predicate<NodeInfo> isCandidate) {
     return view.nodes().values().stream()
-        .filter(node -> node.roles().contains(role) && !node.isDraining())
+        .filter(isCandidate)
         .map(NodeInfo::nodeId)
         .map(nodeId ->
             Map.entry(

@@ -1,5 +1,6 @@
 package io.foldlake.server.committer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.ClusterView;
@@ -83,6 +84,33 @@ class OwnerPlacementTest {
     ClusterView view = createView(32);
     for (int index = 0; index < 100; index++) {
       assertThat(CommitterChoice.findNode(view, "table" + index, null)).isNotIn("n0", "n1", "n2");
+    }
+  }
+
+  @Test
+  void makesTheCommitterAndItsSuccessorEachOthersSpare() {
+    ClusterView view = createView(60);
+    for (int index = 0; index < 100; index++) {
+      String tableId = "table" + index;
+      String committer = requireNonNull(CommitterChoice.findNode(view, tableId, null));
+      ClusterView stopView = view.markDraining(List.of(committer));
+      String successor = requireNonNull(CommitterChoice.findNode(stopView, tableId, null));
+      assertThat(OwnerPlacement.findSpareCommitter(view, tableId, committer, BUCKET_COUNT))
+          .isEqualTo(successor);
+      for (ClusterView laterView : List.of(stopView, view)) {
+        assertThat(OwnerPlacement.findSpareCommitter(laterView, tableId, successor, BUCKET_COUNT))
+            .isEqualTo(committer);
+      }
+    }
+  }
+
+  @Test
+  void reservesNoSpareCommitterIfLargestShareWouldGrow() {
+    for (int workerCount : List.of(16, 56, 64)) {
+      assertThat(
+              OwnerPlacement.findSpareCommitter(
+                  createView(workerCount), "table", "n3", BUCKET_COUNT))
+          .isNull();
     }
   }
 

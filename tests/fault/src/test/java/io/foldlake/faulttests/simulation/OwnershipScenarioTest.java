@@ -2,12 +2,14 @@ package io.foldlake.faulttests.simulation;
 
 import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static io.foldlake.faulttests.simulation.Scenario.runWideScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,26 @@ class OwnershipScenarioTest {
           scenario.sendCommit(gateway, null, 0, putRange(0, 20, "y"));
           List<String> owners = readOwners(scenario, gateway);
           assertThat(owners).contains(committer.getNodeId());
+
+          committer.getProcess().pauseProcess(Duration.ofSeconds(2));
+          scenario.sleepSeconds(4);
+          assertThat(scenario.findCommitter()).isNotEqualTo(committer);
+          assertThat(readOwners(scenario, gateway)).isEqualTo(owners);
+        });
+  }
+
+  @Test
+  void keepsTheOwnersOfASmallBusyTableAcrossAChangeOfCommitter() {
+    runWideScenario(
+        8,
+        scenario -> {
+          SimulatedNode committer = scenario.findCommitter();
+          SimulatedNode gateway = scenario.findOtherNode(committer);
+          // The backlog of this commit adds owners, which the table's size does not justify.
+          scenario.commitRows(putRange(0, 1500, "x".repeat(1000)));
+          scenario.sendCommit(gateway, null, 0, putRange(0, 20, "y"));
+          List<String> owners = readOwners(scenario, gateway);
+          assertThat(Set.copyOf(owners)).hasSize(4);
 
           committer.getProcess().pauseProcess(Duration.ofSeconds(2));
           scenario.sleepSeconds(4);
