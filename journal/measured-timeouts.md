@@ -43,6 +43,7 @@ Ratis commits only what the leader has synced. A leader that lacks, in 10 of 30 
 
 ## Tests and limits
 
-`RatisGroupTest` commits through a jump to 600 ms, and elects a leader at 600 ms. `DistantNodeScenarioTest` suspects no simulated node at 600 ms, and commits at 400 ms.
-Its commits at 600 ms passed only when a retry chose the committer's own gateway, and were removed.
-The timeouts between gateways, committers and owners are still constants. The lowest, 500 ms to open a session, is the remaining limit.
+`RatisGroupTest` commits through a jump to 600 ms, and elects a leader at 600 ms. `DistantNodeScenarioTest` suspects no simulated node at 600 ms, and commits there through each gateway.
+An earlier version passed at 600 ms only when a retry chose the committer's own gateway: opening a session had a constant 500 ms. That timeout, those of submissions
+and polls, and the probes between committers, owners and gateways now get the same addition as a request to the leader. The delay is that between a node and the leader,
+so a slow link between two other nodes is not measured.
