@@ -1,10 +1,13 @@
 package io.foldlake.integration;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.FollowRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
 import io.foldlake.client.TableWriter;
+import io.foldlake.common.ChangelogPosition;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -42,6 +45,9 @@ class StoredClusterWriter {
 
   private static final String BULK_SCHEMA = "id:int64,region:string,count:int32";
 
+  /** Above the ids of {@link #generateRow}. */
+  private static final int NEW_ID = 200;
+
   /** Gives a data file and a changelog file of several blocks. */
   private static final int BULK_ROW_COUNT = 70_000;
 
@@ -50,6 +56,7 @@ class StoredClusterWriter {
           "plain", List.of(),
           "versioned", List.of("merge_rule=version", "version_column=count"),
           "partial", List.of("merge_rule=partial_update"),
+          "rescaled", List.of("row_ttl=36500d", "row_ttl_column=day"),
           "first", List.of("merge_rule=first_row"),
           "summed",
               List.of("merge_rule=aggregation", "aggregate.count=sum", "aggregate.weight=max"));
@@ -198,10 +205,31 @@ class StoredClusterWriter {
                       TableChange.renameColumn("weight", "mass"),
                       TableChange.widenColumn("small", "int64"),
                       TableChange.dropColumn("ratio")));
+        } else if (commit == 60 && table.getName().equals("rescaled")) {
+          table.rescaleTable(12);
         }
       }
     }
-    table.createTag(StoredCluster.LAST_TAG, snapshotId);
+    table.createTag(
+        StoredCluster.LAST_TAG,
+        commitConditionally(cluster, table, new Schema(fields), snapshotId));
+  }
+
+  /** Stores an applied and a conflicting commit, and returns the snapshot id of the former. */
+  private long commitConditionally(
+      StoredCluster cluster, Table table, Schema schema, long baseSnapshotId) {
+    List<Object> row = generateRow();
+    row.set(0, NEW_ID);
+    row.set(row.size() - 1, "U");
+    ChangelogPosition base = table.createPosition(baseSnapshotId);
+    try (TableWriter writer = table.openWriter("conditional");
+        VectorSchemaRoot batch =
+            ArrowValues.createBatch(schema, List.of(row), cluster.client.getAllocator())) {
+      long snapshotId = writer.commitRowsIfUnchanged(batch, base).snapshotId();
+      assertThatThrownBy(() -> writer.commitRowsIfUnchanged(batch, base))
+          .hasMessageStartingWith("CONFLICT");
+      return snapshotId;
+    }
   }
 
   private List<Object> generateRow() {
