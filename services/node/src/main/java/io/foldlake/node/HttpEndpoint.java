@@ -31,6 +31,7 @@ final class HttpEndpoint implements AutoCloseable {
    */
   HttpEndpoint(
       String host,
+      String listenHost,
       int port,
       Scheduler scheduler,
       @Nullable GatewaySecurity security,
@@ -46,12 +47,13 @@ final class HttpEndpoint implements AutoCloseable {
     try {
       server =
           new HttpServer(
-              new InetSocketAddress(host, port),
+              new InetSocketAddress(listenHost, port),
               security == null ? null : security.credentials().createServerBuilder().build(),
               scheduler,
               exchange -> accessFilter.filterRequest(exchange, this::routeRequest));
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot listen on " + url + ": " + e.getMessage(), e);
+      throw new UncheckedIOException(
+          "cannot listen on host=%s port=%d: %s".formatted(listenHost, port, e.getMessage()), e);
     }
   }
 

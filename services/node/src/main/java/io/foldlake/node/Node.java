@@ -109,6 +109,7 @@ public final class Node implements AutoCloseable {
         addComponent(
             new NettyTransport(
                 config.host(),
+                config.listenHost(),
                 config.getTransportPort(),
                 scheduler,
                 credentials == null ? null : credentials.getTransportTls()));
@@ -177,6 +178,7 @@ public final class Node implements AutoCloseable {
         addComponent(
             new HttpEndpoint(
                 config.host(),
+                config.listenHost(),
                 config.getHttpPort(),
                 scheduler,
                 security,
@@ -295,7 +297,7 @@ public final class Node implements AutoCloseable {
       var clusterQueries = new CompletableFuture<QueryDirectory>();
       monitoring.startConsole(
           tableServer, context.store(), config, new QueryActions(clusterQueries::join));
-      var bindAddress = new InetSocketAddress(config.host(), config.basePort());
+      var bindAddress = new InetSocketAddress(config.listenHost(), config.basePort());
       FlightGateway gateway =
           addComponent(
               new FlightGateway(

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataDirectory the first data directory, which has the files of all roles
  * @param additionalDirectories the other data directories, which have only objects and row files
+ * @param host the address at which nodes and clients connect to this node
+ * @param listenHost the local address of its server sockets, which can be a wildcard
  * @param coordinatorAddresses the transport addresses, whose port is the base port plus 1
  * @param objectStore null for the replicated file service
  * @param credentialsDirectory null for a node without TLS and tokens, which must be on loopback
@@ -38,6 +40,7 @@ public record NodeConfig(
     Path dataDirectory,
     List<Path> additionalDirectories,
     String host,
+    String listenHost,
     int basePort,
     List<String> coordinatorAddresses,
     List<NodeRole> roles,
@@ -57,9 +60,11 @@ public record NodeConfig(
         --id ID                  Unique name of the node (required)
         --data-dir LIST          Where the node keeps its data: one directory per disk, separated by
                                  commas, and always in the same order (required)
-        --host HOST              Address to listen on and to advertise (default 127.0.0.1)
+        --host HOST              Address at which nodes and clients connect (default 127.0.0.1)
+        --listen-host HOST       Local address to listen on, such as 0.0.0.0 in a container
+                                 (default: --host)
         --credentials DIRECTORY  This host's directory from `foldlake credentials generate`; turns on
-                                 TLS and tokens. Required unless --host is a loopback address
+                                 TLS and tokens. Required unless both hosts are loopback addresses
         --port PORT              First of the node's ten ports, and its Flight port (default 7400)
         --coordinators LIST      HOST:PORT of every coordinator, as given to its --host and --port,
                                  separated by commas (default: this node alone)
@@ -82,6 +87,7 @@ public record NodeConfig(
           "id",
           "data-dir",
           "host",
+          "listen-host",
           "credentials",
           "port",
           "coordinators",
@@ -103,7 +109,8 @@ public record NodeConfig(
     }
     if (host.isBlank() || host.matches("[0.:\\[\\]]+")) {
       throw invalidArgument(
-          "host=%s is not an address at which other nodes and clients can reach this node", host);
+          "host=%s is not an address at which other nodes and clients can reach this node; give a wildcard as option=listen-host",
+          host);
     }
     String address = formatTransportAddress(host, basePort);
     if (roles.contains(NodeRole.COORDINATOR) != coordinatorAddresses.contains(address)) {
@@ -193,6 +200,7 @@ public record NodeConfig(
         directories.getFirst(),
         directories.subList(1, directories.size()),
         host,
+        options.getOrDefault("listen-host", host),
         basePort,
         coordinators,
         splitList(roles).map(NodeConfig::parseRole).distinct().sorted().toList(),
@@ -298,18 +306,25 @@ public record NodeConfig(
     if (credentialsDirectory != null) {
       return NodeCredentials.readDirectory(credentialsDirectory, host);
     }
+    checkLoopbackAddress("host", host);
+    checkLoopbackAddress("listen-host", listenHost);
+    return null;
+  }
+
+  private void checkLoopbackAddress(String optionName, String address) {
     try {
-      if (Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
-        return null;
+      if (Arrays.stream(InetAddress.getAllByName(address))
+          .allMatch(InetAddress::isLoopbackAddress)) {
+        return;
       }
     } catch (UnknownHostException e) {
-      throw invalidArgument("cannot resolve host=%s: %s", host, e.getMessage());
+      throw invalidArgument("cannot resolve %s=%s: %s", optionName, address, e.getMessage());
     }
     throw invalidArgument(
-        "host=%s is not a loopback address, so option=credentials is required. Run 'foldlake"
+        "%s=%s is not a loopback address, so option=credentials is required. Run 'foldlake"
             + " credentials generate DIRECTORY --hosts %s,...' once for the cluster, and pass"
             + " --credentials DIRECTORY/nodes/%s",
-        host, host, host);
+        optionName, address, host, host);
   }
 
   MemoryPlan getMemoryPlan() {

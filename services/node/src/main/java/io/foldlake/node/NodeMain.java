@@ -64,11 +64,12 @@ public final class NodeMain {
 
   private static void runNode(NodeConfig config, Logger log) throws InterruptedException {
     log.info(
-        "Starting id={} roles={} data-dir={} host={} port={} memory={}m",
+        "Starting id={} roles={} data-dir={} host={} listen-host={} port={} memory={}m",
         config.nodeId(),
         config.roles(),
         config.listDataDirectories(),
         config.host(),
+        config.listenHost(),
         config.basePort(),
         config.memoryLimitBytes() >> 20);
     try (var node = new Node(config)) {

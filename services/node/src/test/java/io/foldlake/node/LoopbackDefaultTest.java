@@ -32,6 +32,15 @@ class LoopbackDefaultTest {
   }
 
   @Test
+  void refusesWildcardListenHost() {
+    NodeConfig config =
+        NodeConfig.parseArguments(
+            List.of("--id=n0", "--data-dir=n0", "--listen-host=0.0.0.0", "--memory=1g"));
+    assertThatThrownBy(config::readCredentials)
+        .hasMessageStartingWith("INVALID_ARGUMENT: listen-host=0.0.0.0 is not a loopback address");
+  }
+
+  @Test
   void refusesPagesOfOtherSites(@TempDir Path directory) throws IOException {
     try (LocalCluster cluster = LocalCluster.startCluster(directory, 1)) {
       int port = cluster.getConfig(0).getHttpPort();

@@ -84,8 +84,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** With {@code tls}, both ends of every connection present a certificate. */
   public NettyTransport(String host, int port, Scheduler scheduler, @Nullable TransportTls tls) {
+    this(host, host, port, scheduler, tls);
+  }
+
+  /** Listens on {@code listenHost}, while the local address has {@code host}. */
+  public NettyTransport(
+      String host, String listenHost, int port, Scheduler scheduler, @Nullable TransportTls tls) {
     this(
         host,
+        listenHost,
         port,
         scheduler,
         tls,
@@ -93,7 +100,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   NettyTransport(
-      String host, int port, Scheduler scheduler, @Nullable TransportTls tls, long maxQueuedBytes) {
+      String host,
+      String listenHost,
+      int port,
+      Scheduler scheduler,
+      @Nullable TransportTls tls,
+      long maxQueuedBytes) {
     this.tls = tls;
     this.scheduler = scheduler;
     this.maxQueuedBytes = maxQueuedBytes;
@@ -141,13 +153,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
                         .installHandlers(SERVER_IDLE_TIMEOUT);
                   }
                 })
-            .bind(host, port)
+            .bind(listenHost, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       dedicatedLoops.values().forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
       throw new UncheckedIOException(
-          "cannot listen on host=%s port=%d: %s".formatted(host, port, binding.cause()),
+          "cannot listen on host=%s port=%d: %s".formatted(listenHost, port, binding.cause()),
           new IOException(binding.cause()));
     }
     localAddress = host + ":" + ((InetSocketAddress) binding.channel().localAddress()).getPort();

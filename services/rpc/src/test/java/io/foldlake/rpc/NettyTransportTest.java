@@ -284,7 +284,7 @@ class NettyTransportTest {
   @Test
   void boundsBytesQueuedForStalledPeer() throws IOException {
     try (var proxy = new FaultInjectingProxy(address);
-        var caller = new NettyTransport("127.0.0.1", 0, scheduler, null, 100 << 20)) {
+        var caller = new NettyTransport("127.0.0.1", "127.0.0.1", 0, scheduler, null, 100 << 20)) {
       Futures.join(caller.call(proxy.getAddress(), ECHO, createPayload(0), TIMEOUT));
       proxy.stallOpenConnections();
       var _ = caller.call(proxy.getAddress(), ECHO, createPayload(120), TIMEOUT);
