@@ -54,7 +54,7 @@ Rows marked * are from one run of 6dbf9b7 or earlier, with four nodes and the dr
 | Changelog rows read per CPU-second* | 10.4 million | 5 million | Yes |
 | Catch-up beside 40 live readers (`--profile dunmore --rows 12000000 --rate 200000 --duration 45 --scan-interval 3`) | 8.7 times the write rate, for 3 s; the run's delivery p99 was 408 ms, and its maximum 721 | 3 times | Yes |
 | First lookup after a restart* | 75, 96 and 135 ms | 100 ms | At the median |
-| First lookup on a new gateway (`benchmarks/cold_lookup.py`), at a load average of 76 to 120 | 196, 300 and 251 ms; alternately without the [warm-up](../docs/operating/node.md#warm-up), 882, 850 and 1,028 | 100 ms | No; not measured on an idle machine |
+| First lookup on a new gateway (`benchmarks/cold_lookup.py`), at a load average of 76 to 120 | 196, 300 and 251 ms; alternately without the [warm-up](../docs/internals/caches.md#warm-up), 882, 850 and 1,028 | 100 ms | No; not measured on an idle machine |
 
 On 6 cores, `--profile host --rows 30000000 --rate 60000 --readers 4 --memory 6g --duration 40` has a commit p99 of 268 ms and a delivery p99 of 295 ms with `--lookup-rate 0`.
 With `--lookup-rate 2000 --scan-interval 1` they are 360 and 414 ms (one run each of e2b14d25).
@@ -238,3 +238,53 @@ foldlake bench --profile host --rows 2000000 --buckets 32 --rate 50000 --lookup-
 ```
 
 The cost at saturation and across machines is not measured.
+
+## The coordinator
+
+Three coordinator processes and one client process on loopback, on a shared 32-core AMD EPYC virtual machine with one
+disk and a load average of 25 to 75. Ranges cover the rounds after the first, in which the JIT compiler dominates. CPU is
+the sum over all four processes.
+
+| Figure | Mode | Result |
+|---|---|---|
+| Head update, one at a time | `latency` | p50 3.1 to 3.2 ms, p99 10 to 14 ms; 7 ms of CPU |
+| Table read on a coordinator node | `latency` | p50 0.04 to 0.15 ms, p99 under 0.9 ms; 60 to 150 µs of CPU |
+| Table read on another node | `latency` | p50 0.08 to 0.39 ms, p99 0.8 to 2.4 ms; 120 to 390 µs of CPU |
+| Idle | `latency` | 5.7% of one core |
+| Leader killed or paused: next commit | `failover` | 358 to 743 ms in 16 trials |
+| Leader killed or paused: suspected | `failover` | 491 to 835 ms |
+| Follower killed or paused: suspected | `failover` | 411 to 601 ms in 4 trials |
+| 20 pauses, kills and deleted directories under load | `faults` | Longest commit 838 ms; 92,386 commits verified |
+| 1,000 nodes and 100 tables, 980 commits/s | `scale` | Leader 0.87 to 1.01 cores (1.7 in the first 15 s); no false suspicion. The nodes share one process |
+
+```sh
+./mvnw -q -pl services/coordinator -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -XX:ActiveProcessorCount=4 -cp "services/coordinator/target/classes:services/coordinator/target/test-classes:$(cat services/coordinator/target/classpath)" \
+  io.foldlake.coordinator.CoordinatorBenchmark "$(mktemp -d)" 9000 latency
+```
+
+## The file service
+
+CPU time of all nodes together, as the range of three rounds, on an overloaded 32-core AMD EPYC virtual machine with ext4 and loopback TCP.
+A put includes its share of the deletion.
+
+| Operation | One replica | Three replicas, one of them local |
+|---|---|---|
+| Put 4 KiB | 0.4 to 0.9 ms | 1.0 to 1.2 ms |
+| Put 256 KiB | 0.6 to 0.9 ms | 2.8 to 3.4 ms |
+| Put 4 MiB | 2.8 to 8.2 ms | 17 to 18 ms |
+| Put 64 MiB | 41 to 104 ms | 221 to 234 ms |
+| Read 256 bytes, local and in the page cache | 1.4 to 2.2 µs | 1.4 to 2.0 µs |
+| Read 1 MiB, local and in the page cache | 0.17 to 0.19 ms | 0.19 to 0.20 ms |
+| Read 256 bytes, remote | | 0.17 to 0.19 ms |
+| Read 1 MiB, remote | | 1.5 to 1.6 ms |
+
+```sh
+./mvnw -q -pl services/storage -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -Xms2g -Xmx2g -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.io=ALL-UNNAMED \
+  -cp "services/storage/target/classes:services/storage/target/test-classes:$(cat services/storage/target/classpath)" \
+  io.foldlake.storage.StorageBenchmark "$(mktemp -d)"
+```
+
+`PackingBenchmark DIRECTORY count 2500000`, on the same class path with `-Xmx128m` and one core, stores 2.5 million objects of 400 bytes on one node.
+They take 1.46 GB and 20 MB of heap. Listing them takes 1.9 s, and deleting them 79 s.

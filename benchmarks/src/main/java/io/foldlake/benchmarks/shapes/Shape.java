@@ -3,7 +3,7 @@ package io.foldlake.benchmarks.shapes;
 import java.util.Locale;
 import java.util.SplittableRandom;
 
-/** The workloads of the {@code shapes} profile, which docs/internals/shapes-benchmark.md lists. */
+/** The workloads of the {@code shapes} profile. */
 public enum Shape {
   UNIFORM_UPDATES,
   STRING_KEY,
