@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.node.Node;
 import io.foldlake.node.NodeConfig;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,8 +37,8 @@ class ListenHostTest {
         ProcessCluster.waitUntil(() -> node.getView().placement().containsNode("n0"));
         for (int port :
             List.of(config.basePort(), config.getTransportPort(), config.getHttpPort())) {
-          new Socket(LISTEN_HOST, port).close();
-          assertThatThrownBy(() -> new Socket(ADVERTISED_HOST, port).close())
+          new Socket(InetAddress.ofLiteral(LISTEN_HOST), port).close();
+          assertThatThrownBy(() -> new Socket(InetAddress.ofLiteral(ADVERTISED_HOST), port).close())
               .isInstanceOf(ConnectException.class);
         }
         JsonNode member =
