@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @ExtendWith(FlinkTestCluster.Resolver.class)
 @Timeout(300)
 class FlinkSavepointUpgradeTest {
-  private static final Pattern COMMIT_POSITION =
+  static final Pattern COMMIT_POSITION =
       Pattern.compile("([0-9a-f]{8}(?:-[0-9a-f]+){4})/\\d+/\\d+");
 
   @TempDir private Path savepointDirectory;
