@@ -64,7 +64,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Partitioned delivery in Python](python-partitioned-delivery.md)
 - [Packing the changelog for delivery](packed-delivery.md)
 - [Storing the changelog packed](packed-changelog.md)
-- [Why new and parallel readers are late](parallel-readers.md)
+- [Why new and parallel readers are late](parallel-readers.md), and [the readers of a new process](cold-readers.md)
 - [Filters on change streams](stream-filters.md)
 
 ## File service

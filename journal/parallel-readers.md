@@ -47,7 +47,7 @@ In `dunmore` on 60 machines, subtasks on 3 of 12 drivers stopped for up to 260 s
 Each handover needs a thread to wake, which took milliseconds there, and the readers got 1% of the permits. `rehearsal` has no lookups, so it had not shown that.
 **Wrong guesses** before the dumps: the class of lagging readers, flow control with small windows, and TCP retransmission. The drivers' numbers ruled out an owner, since the late subtasks had different buckets.
 
-Now only packed messages of at least 64 KiB take a permit, and the semaphore is unfair. Locally, fairness alone took 53 of a driver's 1,399 samples, against 8 of 1,447.
+Then only packed messages of at least 64 KiB took a permit, [now 4 KiB](cold-readers.md), and the semaphore is unfair. Locally, fairness alone took 53 of a driver's 1,399 samples, against 8 of 1,447.
 The unpackers are pooled, so that their scratch arrays stay in the cache.
 
 ## Masks or conversions
@@ -100,3 +100,23 @@ counts 16 KiB, and thousands of filters on single keys would evict the files. Fi
 
 Two jobs of 16 subtasks ran on four task manager processes, and summed the charges by status into a table each. Three nodes took 30,000 changes/s for 35 s, and all shared four cores.
 Both results equalled a scan of the table after the traffic. The nodes had 48 open calls in all, and converted 4.3 MB of the 357 MB that they sent. The jobs' lag was not measured.
+
+## Masks for selections with one stream
+
+The jobs of `peak` differ in their columns and parallelism, so that few conversions are shared. On 15 machines they took 7.7% of the servers' CPU.
+A stream whose selection no other has now gets masks for up to two thirds of a batch. `peak` on four local nodes, with 20 buckets, 30,000 changes/s and 24 jobs of 3 subtasks, for 20 s:
+
+| Masked at most | Converted; sent MB | Server ms a snapshot: delivery threads; event loops | Client µs a change | Commit p99; delivery p99, ms |
+|---|---|---|---|---|
+| A third; two runs | 146; 530, and 147; 542 | 38.8; 17.4, and 29.9; 17.8 | 7.9, and 8.0 | 236; 276, and 241; 281 |
+| Two thirds; two runs | 58; 624, and 53; 620 | 27.0; 18.2, and 25.5; 17.5 | 9.1, and 8.6 | 261; 315, and 257; 301 |
+
+The servers save about 8 ms a snapshot and the clients pay 5. The latency did not improve. It was kept because the servers of `peak` were saturated, and its drivers at 30%.
+
+## Readers of small tables
+
+With 75 side tables on 15 machines, 14 gateways polled each table's committer. Every reader sent `locate_buckets` to the next gateway every 2 s, and each gateway that answered opened a session.
+Readers and writers now ask the gateway of their stream. A single stream has no routing version, so its reader takes a snapshot of one message as proof that the table still has one owner, and then asks every 30 s.
+
+One run each of 15 s, with 12 side tables on six nodes: `committer_open` fell from 12 calls to 0, `committer_poll` from 1,938 to 1,456, and `get_table_by_name` from 80 to 16.
+Reading such a table at its owner would also save a poll and a fetch for each snapshot, and was not built.
