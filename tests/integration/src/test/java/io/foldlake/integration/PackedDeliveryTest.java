@@ -232,6 +232,19 @@ class PackedDeliveryTest {
   }
 
   @Test
+  void convertsHalfOfTheBucketsOnlyIfReadersShareTheResult() throws Exception {
+    ChangelogRequest half = ChangelogRequest.startAfter(0).withBuckets(List.of(0, 3));
+    Delivery alone = deliverChanges("half_alone", List.of(half));
+    Delivery pair = deliverChanges("half_pair", List.of(half, half));
+
+    assertThat(alone.counters()).containsEntry(CONVERTED_BYTES, 0L);
+    assertThat(pair.counters().get(CONVERTED_BYTES)).isPositive();
+    List<String> expected = readWithStockClient("half_alone", "'buckets':[0,3]");
+    assertThat(alone.rowsByReader()).noneMatch(List::isEmpty).containsExactly(expected);
+    assertThat(pair.rowsByReader()).containsExactly(expected, expected);
+  }
+
+  @Test
   void encodesEachFilterOnceForAllItsReaders() throws Exception {
     ChangelogRequest all = ChangelogRequest.startAfter(0).withCommitTime(true);
     List<ChangelogRequest> requests =

@@ -38,10 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeSender {
   private static final int MAX_CONVERSION_COUNT = 4;
 
-  /**
-   * Each stream sends and unpacks its masked rows, whereas streams share a conversion. For a few
-   * streams, they cost the same at this size, or at half of the selected rows.
-   */
+  /** Masked rows of up to this size cost less than any conversion. */
   private static final int MAX_MASKED_BYTES = 4 << 10;
 
   /** What a stream selects, and the form in which it receives that. */
@@ -201,7 +198,9 @@ final class ChangeSender {
    */
   private @Nullable SendableBatch findSendableBatch(StoredBatch stored) {
     ChangelogBatch batch = stored.batch();
-    if (options.appendsCommitTime() || !options.filter().isEmpty()) {
+    if (options.appendsCommitTime()
+        || !options.filter().isEmpty()
+        || conversions.containsKey(batch)) {
       return null;
     }
     EncodedBatch selected = batch.selectStoredColumns(columns);
@@ -211,11 +210,19 @@ final class ChangeSender {
     int changeCount = batch.countChanges(stored.buckets());
     long otherCount = (long) batch.countChanges() - changeCount;
     boolean isWasteful =
-        2 * otherCount > changeCount
-            && otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES;
+        otherCount * selected.getBodyBytes() / batch.getRowCount() > MAX_MASKED_BYTES
+            && otherCount > computeMaxMaskedCount(changeCount);
     return isWasteful || (otherCount > 0 && !options.files().acceptsMasks())
         ? null
         : new SendableBatch(selected, stored.memory(), batch.getRowMask(stored.buckets()));
+  }
+
+  /**
+   * Each stream sends and unpacks its masked rows, whereas streams with equal selections share a
+   * conversion. See journal/parallel-readers.md.
+   */
+  private long computeMaxMaskedCount(int changeCount) {
+    return cache.getFilters().isShared(options.filterKey()) ? changeCount / 2 : 2L * changeCount;
   }
 
   private BatchConverter createConverter(StoredBatch stored) {

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Counts the open streams of each filter. Only a filter with several streams has its results in
- * {@link ChangelogCache}, where those of thousands of distinct filters would evict the files.
- * Thread-safe.
+ * Counts the open streams of each selection of rows and columns. Only a filter with several streams
+ * has its results in {@link ChangelogCache}, where those of thousands of distinct filters would
+ * evict the files. Thread-safe.
  */
 final class FilterRegistry {
   /**
