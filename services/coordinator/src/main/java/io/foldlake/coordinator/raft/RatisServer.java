@@ -113,6 +113,7 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
+      SerialTermStorage.wrapStorage(division);
       checkLogStart();
       lockFileKey = readLockFileKey();
     } catch (IOException | RuntimeException e) {
