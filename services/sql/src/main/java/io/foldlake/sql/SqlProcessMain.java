@@ -49,6 +49,9 @@ public final class SqlProcessMain {
         Runtime.getRuntime().halt(1);
       }
     });
+    // A signal to the process group must not end queries while the node hands over its work. The
+    // hook never returns, and the end of the standard input halts the process.
+    Runtime.getRuntime().addShutdownHook(new Thread(new CompletableFuture<>()::join, "signal"));
     var process = new SqlProcessMain(Path.of(arguments[0]));
     Thread.ofPlatform().name("interrupts").start(process::readInterrupts);
     int threadCount = Integer.parseInt(arguments[5]);

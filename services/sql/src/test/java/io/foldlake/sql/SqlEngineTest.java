@@ -8,6 +8,7 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.net.InetAddress;
@@ -523,6 +524,16 @@ class SqlEngineTest {
         .hasMessageContaining("LIMIT_EXCEEDED");
   }
 
+  /** The process outlives SIGTERM, and no query is repeated after SIGKILL. */
+  private static void terminateProcess(ProcessHandle process) {
+    try {
+      new ProcessBuilder("sh", "-c", "kill -ALRM " + process.pid()).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    process.onExit().join();
+  }
+
   private List<String> runQueryAcrossProcessExit(String sql) {
     return runQueryAcrossProcessExit(sql, false);
   }
@@ -538,14 +549,27 @@ class SqlEngineTest {
       if (!runsAlone) {
         runQuery(engine, "SELECT 1");
       }
-      listChildProcesses()
-          .forEach(child -> {
-            child.destroy();
-            child.onExit().join();
-          });
+      listChildProcesses().forEach(SqlEngineTest::terminateProcess);
       sink.readiness.complete(null);
       Futures.join(running);
       return sink.values;
+    }
+  }
+
+  @Test
+  void finishesAQueryAfterItsProcessGotSigterm() {
+    try (SqlEngine engine = createEngine(1, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
+      var sink = new CollectingSink();
+      sink.readiness = new CompletableFuture<>();
+      var running =
+          engine.executeQuery(null, QueryCaller.ROOT, "FROM range(5000000)", List.of(), sink);
+      CompletableFuture.anyOf(sink.firstBatch, running).join();
+      Set<ProcessHandle> children = listChildProcesses();
+      children.forEach(ProcessHandle::destroy);
+      sink.readiness.complete(null);
+      Futures.join(running);
+      assertThat(sink.values).hasSize(5_000_000);
+      assertThat(listChildProcesses()).isEqualTo(children);
     }
   }
 
