@@ -32,16 +32,16 @@ The semaphore stays unfair, and no gRPC thread takes it, which were the two caus
 
 Whatever the reading threads do with the rows starves the compiler in the same way. The benchmark hashes every row, and that time counts as delivery.
 It now hashes on one thread for each core. This changes the benchmark, and an application with many more readers than cores keeps that cost.
-A test suite shared the cores during these runs, and a second pass took 1.9 to 3.0 s.
 
-| With hashing | First pass, three runs, s | Its ns of CPU a row |
+| First pass with hashing, three runs, s | On cores without other work | Beside a test suite, with the machine short of memory |
 |---|---|---|
-| Permits from 64 KiB | 10.0, 10.3, 9.5 | 2,967; 3,458; 2,496 |
-| From 4 KiB | 4.0, 6.9, 5.5 | 791; 1,961; 1,332 |
-| **And permits for hashing** | 4.2, 4.7, 4.3 | 849; 918; 832 |
-| And arrays of words | 3.9, 4.5, 3.4 | 818; 750; 763 |
+| Permits from 64 KiB | 6.3, 4.2, 6.0 | 10.0, 10.3, 9.5 |
+| From 4 KiB | 2.0, 2.1, 1.7 | 4.0, 6.9, 5.5 |
+| **And permits for hashing** | 2.0, 1.8, 1.9 | 4.2, 4.7, 4.3 |
+| And arrays of words | | 3.9, 4.5, 3.4 |
+| A second pass | 0.8 to 0.9 | 1.9 to 3.0 |
 
-An earlier series without permits for hashing had shown no gain at all: 6.7, 3.6 and 10.7 s from 64 KiB, against 4.2, 5.6 and 9.2 s from 4 KiB.
+So the permits for hashing gain only on contended cores, and that evidence is weak. Another series beside the test suite, without them, had shown no gain at all: 6.7, 3.6 and 10.7 s from 64 KiB, against 4.2, 5.6 and 9.2 s from 4 KiB.
 
 ## The warm client
 

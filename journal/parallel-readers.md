@@ -101,6 +101,22 @@ counts 16 KiB, and thousands of filters on single keys would evict the files. Fi
 Two jobs of 16 subtasks ran on four task manager processes, and summed the charges by status into a table each. Three nodes took 30,000 changes/s for 35 s, and all shared four cores.
 Both results equalled a scan of the table after the traffic. The nodes had 48 open calls in all, and converted 4.3 MB of the 357 MB that they sent. The jobs' lag was not measured.
 
+## 16 and 64 subtasks: target missed
+
+Three nodes without TLS and a driver with only the C1 compiler shared four cores. The subtasks had contiguous buckets, so each had a stream from every node, and nearly all batches were converted.
+Cores are without the compiler.
+
+| Changes/s | Subtasks of each of 40 jobs | Server cores | Ratio | Delivery p99 |
+|---|---|---|---|---|
+| 75,000 | 1, before and after the others | 0.64; 0.63 | | 307; 299 ms |
+| 75,000 | 16 | 0.97 | 1.5 | 508 ms |
+| 75,000 | 64 | 1.53 | 2.4 | 40 s: the 2,560 reading threads and the nodes saturated the cores |
+| 150,000 | 1; two runs | 1.12; 0.91 | | 6.1 s; 561 ms |
+| 150,000 | 16; two runs | 1.46; 1.20 | 1.3; 1.3 | 1,090; 713 ms |
+
+In a third run at 150,000 changes/s, commits stalled for 30 s with 16 subtasks, while another process exhausted the machine's memory.
+Of the 0.9 cores that 64 subtasks added, conversions and the streams' steps took about 0.5, event loops 0.16 and the collector 0.13. The targets of 1.2 and 1.5 times remain missed.
+
 ## Masks for selections with one stream
 
 The jobs of `peak` differ in their columns and parallelism, so that few conversions are shared. On 15 machines they took 7.7% of the servers' CPU.
