@@ -131,3 +131,17 @@ We assumed that the unoptimized plan has every call. The binder folds constant a
 
 We blamed our own nested-loop setting for their time, but `allowsRangeJoin` accepts the plan of such an `EXISTS`. DuckDB puts the join into a materialized CTE for the subquery,
 and there chooses its piecewise merge join, which sorts by one inequality, in place of the IEJoin. That remains.
+
+## All later tests, tried through Foldlake
+
+Maven Central had no release after 2.0.1. We ran the queries that DuckDB's 2.0 and main branches had added by the end of 2026 through `SqlEngine`, with each test's tables as CTEs: about 12,900, from about 1,000 files.
+About 5,700 gave the expected rows. Most others use syntax, functions or settings that 2.0.1 or Foldlake lacks, and about 770 in 170 files differed. Many of those come from the method, such as a `VARIANT` that became text, or from intended changes, such as `count_if` of no rows.
+
+| Kind | Decision |
+|---|---|
+| `least` and `greatest` of intervals compare months, days and microseconds apart, so 1 day exceeds 36 hours | A macro over `list_min` and `list_max`, since the query is ordinary |
+| Fourteen constructs that a syntax tree or plan identifies | Refused: `DefectGuard`, `GroupingDefects`, `UnnestDefects` |
+| Results that are wrong only for some values of an ordinary call, such as a cast of text or `approx_quantile` | Listed in the known issues. A refusal would stop the right calls too, and a macro cannot replace a cast, or an aggregate with `FILTER` or `OVER` |
+
+An independent test found one that no upstream test showed as a bug: two decimal types that need over 38 digits together get the smaller scale, and every sum has 38. `ImplicitCasts` refuses such a cast unless it is explicit or of an exact constant.
+Plain DuckDB ignored its memory limit on one of the tests and took 75 GB, so run them under an operating system limit.

@@ -15,14 +15,31 @@ final class CorrectionMacros {
   /** By function name, the overloads of the macro that a call in a {@link BoundPlan} needs. */
   private static final Map<String, Function<JsonNode, List<String>>> FORMATTERS =
       Map.of(
-          "regexp_matches", _ -> formatRegexpMatches(),
-          "json_merge_patch", CorrectionMacros::formatMergePatch,
-          "list_select", call -> formatSelection(call, "index_list"),
-          "array_select", call -> formatSelection(call, "index_list"),
-          "list_where", call -> formatSelection(call, "mask_list"),
-          "array_where", call -> formatSelection(call, "mask_list"),
-          "list_zip", CorrectionMacros::formatZip,
-          "array_zip", CorrectionMacros::formatZip);
+          "regexp_matches",
+          _ -> formatRegexpMatches(),
+          "json_merge_patch",
+          CorrectionMacros::formatMergePatch,
+          "list_select",
+          call -> formatSelection(call, "index_list"),
+          "array_select",
+          call -> formatSelection(call, "index_list"),
+          "list_where",
+          call -> formatSelection(call, "mask_list"),
+          "array_where",
+          call -> formatSelection(call, "mask_list"),
+          "list_zip",
+          CorrectionMacros::formatZip,
+          "array_zip",
+          CorrectionMacros::formatZip,
+          "least",
+          call -> formatExtreme(call, "list_min"),
+          "greatest",
+          call -> formatExtreme(call, "list_max"));
+
+  private static final Set<String> EXTREME_NAMES = Set.of("least", "greatest");
+
+  /** DuckDB's {@code least} and {@code greatest} compare the stored parts of these types. */
+  private static final Set<String> NORMALIZED_TYPES = Set.of("INTERVAL", "TIME WITH TIME ZONE");
 
   /** Found by their tokens, since a plan lacks a constant call that is another's argument. */
   private static final Set<String> NORMALIZATION_NAMES = Set.of("strip_accents", "nfc_normalize");
@@ -54,11 +71,17 @@ final class CorrectionMacros {
       return;
     }
     overloadsByName.computeIfAbsent(name, _ -> new HashSet<>()).addAll(formatter.apply(node));
-    boolean returnsList = node.at("/return_type/id").asText().equals("LIST");
-    if (!returnsList
-        || node.path("children").valueStream().anyMatch(CorrectionMacros::containsStruct)) {
+    if (canBeWrong(name, node)) {
       defectiveNames.add(name);
     }
+  }
+
+  private static boolean canBeWrong(String name, JsonNode call) {
+    String returnType = call.at("/return_type/id").asText();
+    return EXTREME_NAMES.contains(name)
+        ? NORMALIZED_TYPES.contains(returnType)
+        : !returnType.equals("LIST")
+            || call.path("children").valueStream().anyMatch(CorrectionMacros::containsStruct);
   }
 
   private static boolean containsStruct(JsonNode argument) {
@@ -110,6 +133,19 @@ final class CorrectionMacros {
       chr(1) || chr(3), chr(0)), chr(1) || chr(2), chr(1))\
     """
         .formatted(functionName);
+  }
+
+  private static List<String> formatExtreme(JsonNode call, String listFunctionName) {
+    return List.of(
+        """
+        (%1$s) AS CASE WHEN typeof(system.main.%2$s(%1$s)) IN ('%4$s')
+          THEN %3$s([%1$s]) ELSE system.main.%2$s(%1$s) END\
+        """
+            .formatted(
+                String.join(", ", listParameterNames(call, "value")),
+                BoundPlan.getFunctionName(call),
+                listFunctionName,
+                String.join("', '", NORMALIZED_TYPES)));
   }
 
   private static List<String> formatSelection(JsonNode call, String selectorName) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Refuses the constructs for which DuckDB returns wrong rows under every usable setting.
@@ -46,7 +47,15 @@ final class DefectGuard {
           new Defect(
               "GROUP BY with both the position and the alias of one column",
               "use only one of them",
-              List.of(DefectGuard::groupsByPositionAndAlias)),
+              List.of(GroupingDefects::groupsByPositionAndAlias)),
+          new Defect(
+              "two spellings of one column in GROUPING SETS, ROLLUP or CUBE",
+              "use only its position, its alias or its expression",
+              List.of(GroupingDefects::hasTwoSpellingsInSets)),
+          new Defect(
+              "a reference to an alias or lambda parameter that is a number below the count of GROUP BY terms",
+              "rename it",
+              List.of(GroupingDefects::hasNameOfGroupIndex)),
           new Defect(
               "a repeated empty grouping set",
               "use UNION ALL",
@@ -83,10 +92,46 @@ final class DefectGuard {
               "move unnest to the FROM clause",
               List.of(DefectGuard::samplesUnnestedRows)),
           new Defect(
-              "strptime with a list of formats of which only some have a time zone",
+              "strptime with a list of formats of which only some have %z, or only some %Z,",
               "use coalesce of a try_strptime for each format",
               List.of(DefectGuard::mixesZonedFormats)),
           IGNORED_COLLATION,
+          new Defect(
+              "list or string_agg with DISTINCT in a statement with the collation NOCASE, NOACCENT or NFC",
+              "aggregate a subquery with SELECT DISTINCT",
+              List.of(DefectGuard::collectsDistinctValues, DefectGuard::hasFoldingCollation)),
+          new Defect(
+              "a struct field with the collation NOCASE, NOACCENT or NFC",
+              "apply COLLATE where the field is compared",
+              List.of(DefectGuard::hasCollatedField)),
+          new Defect(
+              "an equality of a column and random() in WHERE or ON",
+              "compute the random value in a MATERIALIZED subquery",
+              List.of(DefectGuard::equatesColumnWithRandom)),
+          new Defect(
+              "regexp_extract with a list of names and the option k",
+              "extract each group by its index",
+              List.of(DefectGuard::keepsInputForNamedGroups)),
+          new Defect(
+              "COLUMNS of an expression over a qualified star",
+              "list the columns, or apply COLUMNS in a subquery of that table",
+              List.of(DefectGuard::computesColumnsOfQualifiedStar)),
+          new Defect(
+              "an aggregate of the first n values in USING KEY",
+              "aggregate the result of the recursion",
+              List.of(DefectGuard::hasRankedKeyAggregate)),
+          new Defect(
+              "a recurring table in a nested recursion",
+              "move the inner WITH RECURSIVE to the top level",
+              List.of(DefectGuard::nestsRecurringTable)),
+          new Defect(
+              "JOIN BY (TYPE MARK)",
+              "use EXISTS, IN or ANY",
+              List.of(node -> node.path("join_type").asText().equals("MARK"))),
+          new Defect(
+              "constant_or_null or remap_struct",
+              "use CASE or struct_pack",
+              List.of(node -> isCallOf(node, "constant_or_null", "remap_struct"))),
           new Defect(
               "ORDER BY ... DESC in the arguments of quantile, or of quantile_cont or quantile_disc of another expression,",
               "use percentile_cont or percentile_disc with WITHIN GROUP",
@@ -128,6 +173,17 @@ final class DefectGuard {
             .map(argument -> BoundPlan.getType(argument).at("/type_info/collation").asText())
             .anyMatch(IS_FOLDING_COLLATION)) {
       throw createError(IGNORED_COLLATION.construct(), IGNORED_COLLATION.remedy());
+    }
+  }
+
+  /** Throws INVALID_ARGUMENT for a call in a {@link BoundPlan} that compares intervals by parts. */
+  static void checkIntervalCall(JsonNode node) {
+    String name = BoundPlan.getFunctionName(node);
+    JsonNode arguments = node.path("children");
+    if ((name.equals("min") || name.equals("max"))
+        && arguments.size() == 2
+        && BoundPlan.getType(arguments.path(0)).path("id").asText().equals("INTERVAL")) {
+      throw createError("min(x, n) or max(x, n) of intervals", "use list(x ORDER BY x)[:n]");
     }
   }
 
@@ -181,7 +237,7 @@ final class DefectGuard {
     return isCallOf(node, "strptime", "try_strptime")
         && node.at("/arguments/1").findValuesAsText("text").stream()
                 .filter(format -> format.contains("%"))
-                .map(format -> SyntaxTrees.foldCase(format).contains("%z"))
+                .map(format -> List.of(format.contains("%z"), format.contains("%Z")))
                 .distinct()
                 .count()
             > 1;
@@ -207,16 +263,63 @@ final class DefectGuard {
             || hasJoin(source.path("right"), condition));
   }
 
-  private static boolean groupsByPositionAndAlias(JsonNode select) {
-    JsonNode terms = select.path("group_expressions");
-    return terms
+  private static boolean hasFoldingCollation(JsonNode node) {
+    return hasClass(node, "COLLATE") && IS_FOLDING_COLLATION.test(node.path("collation").asText());
+  }
+
+  private static boolean collectsDistinctValues(JsonNode node) {
+    return node.path("distinct").asBoolean()
+        && isCallOf(node, "list", "array_agg", "string_agg", "listagg", "group_concat");
+  }
+
+  private static boolean hasCollatedField(JsonNode node) {
+    return isCallOf(node, "struct_pack", "row")
+        && SyntaxTrees.listArguments(node).stream().anyMatch(DefectGuard::hasFoldingCollation);
+  }
+
+  private static boolean equatesColumnWithRandom(JsonNode node) {
+    return Stream.of("where_clause", "condition")
+        .anyMatch(clause ->
+            containsNode(
+                node.path(clause),
+                comparison ->
+                    hasType(comparison, "COMPARE_EQUAL")
+                        && callsRandomOutsideSubqueries(comparison)
+                        && containsNode(comparison, child -> hasClass(child, "COLUMN_REF"))));
+  }
+
+  private static boolean callsRandomOutsideSubqueries(JsonNode node) {
+    return isCallOf(node, "random")
+        || (!hasClass(node, "SUBQUERY")
+            && node.valueStream().anyMatch(DefectGuard::callsRandomOutsideSubqueries));
+  }
+
+  private static boolean keepsInputForNamedGroups(JsonNode call) {
+    return isCallOf(call, "regexp_extract")
+        && isCallOf(call.at("/arguments/2/expression"), "list_value")
+        && call.at("/arguments/3/expression/literal/text").asText().contains("k");
+  }
+
+  private static boolean computesColumnsOfQualifiedStar(JsonNode node) {
+    return hasClass(node, "STAR")
+        && containsNode(node.path("expr"), child -> child.has("relation_name"));
+  }
+
+  private static boolean hasRankedKeyAggregate(JsonNode node) {
+    return node.path("key_targets")
         .valueStream()
-        .map(term -> select.path("select_list").path(SyntaxTrees.findSmallInteger(term) - 1))
-        .map(item -> List.of(SyntaxTrees.foldCase(item.path("alias").asText())))
-        .anyMatch(alias ->
-            terms
-                .valueStream()
-                .anyMatch(term -> SchemaNames.foldPath(term.path("column_names")).equals(alias)));
+        .anyMatch(call -> call.path("arguments").size() > (isCallOf(call, "min", "max") ? 1 : 2));
+  }
+
+  private static boolean nestsRecurringTable(JsonNode node) {
+    return hasType(node, "RECURSIVE_CTE_NODE")
+        && containsNode(
+            node.path("right"),
+            inner ->
+                hasType(inner, "RECURSIVE_CTE_NODE")
+                    && containsNode(
+                        inner,
+                        table -> table.path("schema_name").asText().equalsIgnoreCase("recurring")));
   }
 
   private static boolean hasDefectiveArgumentOrder(JsonNode node) {

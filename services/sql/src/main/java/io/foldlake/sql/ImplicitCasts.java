@@ -2,21 +2,26 @@ package io.foldlake.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.FoldlakeException;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the casts in a {@link BoundPlan} that can round a string. DuckDB converts a string to the
- * type that it is compared with, so {@code code = 2} would match {@code '1.5'}.
+ * Finds the casts in a {@link BoundPlan} that can round a string or a decimal. DuckDB converts a
+ * string to the type that it is compared with, so {@code code = 2} would match {@code '1.5'}.
  */
 final class ImplicitCasts {
   private static final Set<String> STRING_TYPES = Set.of("ENUM", "VARCHAR");
   private static final Pattern ROUNDING_TYPE =
       Pattern.compile("\\w*INT|U?INTEGER|BIGNUM|DECIMAL.*|FLOAT|DOUBLE|DATE|TIME.*");
+
+  private static final int MAX_DECIMAL_WIDTH = 38;
 
   private ImplicitCasts() {}
 
@@ -39,6 +44,51 @@ final class ImplicitCasts {
           formatType(BoundPlan.getType(node)),
           name.isEmpty() ? "(expression)" : name);
     }
+  }
+
+  /**
+   * Returns whether {@code node} can round a decimal. Where the common type of two decimals needs
+   * over 38 digits, as beside any sum, DuckDB drops fractional ones.
+   */
+  static boolean isDecimalRounding(JsonNode node) {
+    return isStrictCast(node)
+        && hasConversion(
+            BoundPlan.getType(getSource(node)),
+            BoundPlan.getType(node),
+            ImplicitCasts::reducesScale)
+        && !isExactConstant(getSource(node), getScale(BoundPlan.getType(node)));
+  }
+
+  /** Throws INVALID_ARGUMENT for such a cast, in a plan that has no explicit one. */
+  static void refuseDecimalRounding(JsonNode node) {
+    if (isDecimalRounding(node)) {
+      throw FoldlakeException.invalidArgument(
+          "a value of type=%s would be implicitly cast to type=%s, which rounds it; cast both operands"
+              + " to one type, as in sum(amount)::DECIMAL(38,6)",
+          listScalarTypes(BoundPlan.getType(getSource(node))).collect(Collectors.joining(",")),
+          listScalarTypes(BoundPlan.getType(node)).collect(Collectors.joining(",")));
+    }
+  }
+
+  private static boolean reducesScale(JsonNode source, JsonNode target) {
+    return target.at("/type_info/width").asInt() == MAX_DECIMAL_WIDTH
+        && getScale(source) > getScale(target);
+  }
+
+  private static int getScale(JsonNode type) {
+    return type.at("/type_info/scale").asInt();
+  }
+
+  /** A plan has the unscaled value of a decimal constant of up to 18 digits as an integer. */
+  private static boolean isExactConstant(JsonNode expression, int scale) {
+    String digits = expression.at("/value/value").asText();
+    return BoundPlan.isConstant(expression)
+        && !digits.isEmpty()
+        && new BigDecimal(digits)
+                .movePointLeft(getScale(BoundPlan.getType(expression)))
+                .stripTrailingZeros()
+                .scale()
+            <= scale;
   }
 
   /**
@@ -131,8 +181,19 @@ final class ImplicitCasts {
   }
 
   private static boolean convertsString(JsonNode source, JsonNode target) {
-    if (isString(source)) {
-      return listScalarTypes(target).anyMatch(ROUNDING_TYPE.asMatchPredicate());
+    return hasConversion(
+        source,
+        target,
+        (sourcePart, targetPart) ->
+            isString(sourcePart)
+                && listScalarTypes(targetPart).anyMatch(ROUNDING_TYPE.asMatchPredicate()));
+  }
+
+  /** Returns whether {@code condition} holds for the two types, or for two of their parts. */
+  private static boolean hasConversion(
+      JsonNode source, JsonNode target, BiPredicate<JsonNode, JsonNode> condition) {
+    if (condition.test(source, target)) {
+      return true;
     }
     List<JsonNode> sources = listChildTypes(source);
     List<JsonNode> targets = listChildTypes(target);
@@ -144,7 +205,7 @@ final class ImplicitCasts {
           int targetIndex = matchesByName ? targetNames.indexOf(sourceNames.get(index)) : index;
           return targetIndex >= 0
               && targetIndex < targets.size()
-              && convertsString(sources.get(index), targets.get(targetIndex));
+              && hasConversion(sources.get(index), targets.get(targetIndex), condition);
         });
   }
 

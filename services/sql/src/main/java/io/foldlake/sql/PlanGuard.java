@@ -17,7 +17,7 @@ final class PlanGuard {
   private final ZonedSeriesGuard series = new ZonedSeriesGuard();
   private final boolean hasUnnest;
   private boolean hasStructUnnest;
-  private boolean hasStringCast;
+  private boolean hasRoundingCast;
   private boolean allowsRangeJoins = true;
 
   private PlanGuard(List<String> tokens) {
@@ -42,13 +42,14 @@ final class PlanGuard {
     if (guard.hasStructUnnest) {
       UnnestDefects.checkSortKeys(StatementGuard.parseQueries(session, String.join("", probe)));
     }
-    if (guard.hasStringCast) {
+    if (guard.hasRoundingCast) {
       // A plan does not tell which casts are explicit.
       BoundPlan.visitObjects(
           session,
           PlanProbes.hideExplicitCasts(probe),
           node -> {
             ImplicitCasts.refuseStringCast(node);
+            ImplicitCasts.refuseDecimalRounding(node);
             ImplicitCasts.refuseMixedSetOperation(node);
           });
     }
@@ -63,13 +64,17 @@ final class PlanGuard {
     ImplicitCasts.refuseRoundedConstants(node);
     DefectGuard.checkZonedCast(node);
     DefectGuard.checkCollatedCall(node);
+    DefectGuard.checkIntervalCall(node);
     series.recordCall(node);
     macros.recordCall(node);
     if (hasUnnest) {
       UnnestDefects.checkOperator(node);
       hasStructUnnest |= UnnestDefects.isExpandedField(node);
     }
-    hasStringCast |= ImplicitCasts.isStringCast(node) || ImplicitCasts.isMixedSetOperation(node);
+    hasRoundingCast |=
+        ImplicitCasts.isStringCast(node)
+            || ImplicitCasts.isDecimalRounding(node)
+            || ImplicitCasts.isMixedSetOperation(node);
     allowsRangeJoins &= OptimizerSettings.allowsRangeJoin(node);
   }
 }

@@ -19,7 +19,7 @@ final class UnnestDefects {
     }
     if (unnestsDecorrelatedAggregate(node)) {
       throw DefectGuard.createError(
-          "unnest over an aggregate in a correlated scalar subquery",
+          "unnest over an aggregate in a correlated scalar subquery or a LEFT JOIN LATERAL",
           "return the list from the subquery, and unnest it outside");
     }
   }
@@ -109,7 +109,8 @@ final class UnnestDefects {
    * it.
    */
   private static boolean unnestsDecorrelatedAggregate(JsonNode join) {
-    if (!join.path("join_type").asText().equals("SINGLE")) {
+    String joinType = join.path("join_type").asText();
+    if (!joinType.equals("SINGLE") && !joinType.equals("LEFT")) {
       return false;
     }
     boolean unnestsExpression = false;
@@ -122,7 +123,14 @@ final class UnnestDefects {
                   .anyMatch(unnest -> !hasType(unnest.path("child"), "BOUND_REF"));
     }
     return unnestsExpression
+        && (joinType.equals("SINGLE") || joinsCorrelatedValues(node))
         && node.path("join_type").asText().equals("INNER")
         && hasType(node.at("/children/1"), "LOGICAL_AGGREGATE_AND_GROUP_BY");
+  }
+
+  /** DuckDB reads the distinct correlated values from a CTE, and matches their nulls too. */
+  private static boolean joinsCorrelatedValues(JsonNode join) {
+    return hasType(join.at("/children/0"), "LOGICAL_CTE_REF")
+        && join.at("/conditions/0/comparison").asText().equals("COMPARE_NOT_DISTINCT_FROM");
   }
 }

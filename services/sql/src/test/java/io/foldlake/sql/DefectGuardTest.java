@@ -78,6 +78,17 @@ class DefectGuardTest {
           SELECT a FROM (SELECT '4' a, '4', 'd' UNION SELECT unnest({'a': x, 'b': x}), lower(s) FROM (VALUES ('1', 'b'), ('2', 'A'), ('3', 'c')) t(x, s) ORDER BY %s LIMIT 1) | lower(s) | 3 | 2
           SET TimeZone = 'UTC'; SELECT day(min(d)) FROM (SELECT TIMESTAMPTZ '2024-03-01' AS t, INTERVAL '-1 month -1 second' AS i), %s | generate_series(t, t - INTERVAL 40 DAY, i) s(d) | (SELECT t + i * n AS d FROM range(2) r(n)) | 31
           SET TimeZone = 'UTC'; SELECT day(%s) FROM (SELECT TIMESTAMPTZ '2024-03-01' AS t, INTERVAL '-1 month -1 second' AS i) | range(t, t - INTERVAL 40 DAY, i)[2] | t + i | 31
+          SELECT count(v) FROM range(3) u(y) %s | LEFT JOIN (SELECT unnest([coalesce(sum(x), 0)]) AS v FROM range(1) t(x) WHERE x = y) ON true | , (SELECT unnest([coalesce(sum(x), 0)]) AS v FROM range(1) t(x) WHERE x = y) | 3
+          SET TimeZone = 'UTC'; SELECT max(hour(%s)) FROM unnest(['2027 09+0300 UTC', '2027 09 UTC']) t(s) | strptime(s, ['%Y %H%z %Z', '%Y %H %Z']) | coalesce(try_strptime(s, '%Y %H%z %Z'), try_strptime(s, '%Y %H %Z')) | 9
+          SELECT count(x) FROM (SELECT range // 2 AS x FROM range(4) GROUP BY GROUPING SETS ((%s), (range // 2))) | 1 | range // 2 | 4
+          SELECT count(x) FROM (SELECT range // 2 AS x FROM range(4) GROUP BY GROUPING SETS ((x), (%s))) | range // 2 | x | 4
+          SELECT sum(l[1]) FROM (SELECT range // 2, list_transform([7], lambda "%1$s": "%1$s") AS l FROM range(4) GROUP BY 1) | 0 | n | 14
+          SELECT count(*) BETWEEN 23000 AND 27000 FROM %s AND i = 0 | (SELECT (range % 2)::DOUBLE AS i FROM range(100000)) WHERE i = floor(random() * 2) | (WITH c AS MATERIALIZED (SELECT range % 2 AS i, random() AS r FROM range(100000)) FROM c) WHERE i = floor(r * 2) | true
+          SELECT %s | regexp_extract('abcd', '(zzz)', ['g'], 'k').g | regexp_extract('abcd', '(zzz)', 1, 'k') | abcd
+          SELECT %s FROM (SELECT 2 b) d, (SELECT 0 a, 1 b) c | COLUMNS([x FOR x IN c.* IF x LIKE 'b']) | c.b | 1
+          WITH RECURSIVE t(k, v, n) USING KEY (k, %s, max(n)) AS (SELECT 0, i, 0 FROM range(1, 4) r(i) UNION ALL SELECT c.k, 2, 1 FROM t c JOIN recurring.t r USING (k) WHERE c.n = 0) SELECT regexp_extract(v::VARCHAR, '[0-9]') FROM t | min(v, 3) | min(v) | 1
+          SELECT count(%s.a) FROM (VALUES (1), (NULL)) t(x) | constant_or_null({'a': 42}, x) | (CASE WHEN x IS NOT NULL THEN {'a': 42} END) | 1
+          SELECT epoch(%s[1])::INTEGER FROM (VALUES (INTERVAL 1 DAY), (INTERVAL 36 HOUR)) t(x) | max(x, 1) | list(x ORDER BY x DESC) | 129600
           """)
   void refusesWhatDuckDbGetsWrongAndRunsTheRemedy(
       String template, String construct, String remedy, String expectedValue) throws SQLException {
@@ -105,6 +116,8 @@ class DefectGuardTest {
           SELECT count(a) FROM (SELECT unnest(list_where([{'a': range}], [true, true]), recursive := true) FROM range(2)) => 2
           SELECT count(list_zip(l, [1, 2])[2][1].a) + sum(list_zip(l, [1, 2], true)[1][1].a) FROM (SELECT [{'a': range}] AS l FROM range(3)) => 3
           SELECT json_merge_patch('5', '{"a": null}') => {}
+          SELECT epoch(greatest(x, NULL, INTERVAL 36 HOUR))::INTEGER + greatest(n, 2) FROM (SELECT INTERVAL 1 DAY AS x, 1 AS n) => 129602
+          SELECT least(x, '45 days')::VARCHAR || least(s, 'b') FROM (SELECT INTERVAL 1 MONTH AS x, 'a' AS s) => 1 montha
           SELECT json_merge_patch('[1, 2]', '{"a": "b", "c": null}') => {"a":"b"}
           SELECT json_merge_patch(json_merge_patch('{}', '1', '{"a": {"b": null}}'), '{"c": 1}') => {"a":{},"c":1}
           SELECT max(range) > 100000 FROM range(1000000) USING SAMPLE 10 => true
@@ -149,6 +162,10 @@ class DefectGuardTest {
           SELECT regexp_matches('XA(?:B', s, 'il') FROM unnest(['a(?:b']) t(s) => true
           SELECT COLUMNS(lambda name: regexp_matches(name, 'B', 'i')) FROM (SELECT 'x' AS a, 2 AS b) WHERE regexp_matches(a, 'x') => 2
           SELECT 13 & ~4 | ~ -2 => 9
+          SELECT count(x) FROM (SELECT range // 2 AS x, range % 2 AS y FROM range(4) GROUP BY GROUPING SETS ((x, y), (x), (y))) => 6
+          SELECT sum("2027") FROM (SELECT range // 2 AS "0", count(*) AS "2027" FROM range(4) GROUP BY 1) => 4
+          SELECT count(*) FROM range(5) t(x) WHERE x = (SELECT y FROM range(5) u(y) ORDER BY random() LIMIT 1) => 1
+          SELECT count(DISTINCT s COLLATE NOCASE) FROM unnest(['a', 'A']) t(s) => 1
           SELECT strip_accents(s) = 'e' FROM (SELECT 'É' COLLATE NOCASE AS s) => true
           SELECT strip_accents(s) FROM (SELECT 'É' COLLATE NOCASE AS s) => E
           SELECT strip_accents(NULL) IS NULL => true
@@ -173,6 +190,21 @@ class DefectGuardTest {
           """)
   void acceptsSimilarQueryThatDuckDbGetsRight(String query, String expectedValue) {
     assertThat(engine.readValues(query)).containsExactly(expectedValue);
+  }
+
+  /** DuckDB's own tests show these, some only without the optimizer rules that Foldlake omits. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT string_agg(DISTINCT s COLLATE NOCASE) FROM unnest(['a', 'A']) t(s)",
+        "SELECT {'s': s COLLATE NOCASE} FROM unnest(['a', 'A']) t(s)",
+        "FROM range(2) t(a) JOIN BY (TYPE MARK) range(2) u(b) ON a <> b",
+        "WITH RECURSIVE o(i) AS (SELECT 1 UNION ALL SELECT i + (WITH RECURSIVE r(m) AS (SELECT 1 UNION ALL"
+            + " SELECT m + (SELECT count(*) FROM recurring.r)::INT FROM r WHERE m < 3) SELECT max(m) FROM r)"
+            + " FROM o WHERE i < 9) FROM o"
+      })
+  void refusesConstructWithAKnownDefect(String query) {
+    engine.assertRefused(query, "DuckDB can return wrong rows");
   }
 
   @Test

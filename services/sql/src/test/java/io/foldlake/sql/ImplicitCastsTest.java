@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImplicitCastsTest {
   private static final String SOURCE =
       "WITH t(id, code, q) AS (VALUES (1, '1.5', 2), (2, '2', 2), (3, '2.0', NULL), (4, NULL, 1)) ";
+  private static final String DECIMAL_SOURCE =
+      "WITH t AS (SELECT sum(1.01) AS total, max(1.005) AS fine) ";
   private static final String ERROR = "would be implicitly cast";
 
   @AutoClose private static TestEngine engine;
@@ -68,6 +71,47 @@ class ImplicitCastsTest {
         filter + "EXISTS (SELECT $S INTERSECT SELECT 2)",
         "SELECT id FROM (SELECT id, $S FROM t INTERSECT SELECT id, 2 FROM t)",
         filter + "id NOT IN (SELECT id FROM (SELECT id, $S FROM t EXCEPT SELECT id, 2 FROM t))");
+  }
+
+  /** The sum is 1.01, and {@code fine} is 1.005. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT least(%s, 1.005) FROM t | 1.005
+          SELECT coalesce(fine, %s) FROM t | 1.005
+          SELECT CASE WHEN total > 0 THEN fine ELSE %s END FROM t | 1.005
+          SELECT min(x) FROM (SELECT %s AS x FROM t UNION ALL SELECT fine FROM t) | 1.005
+          SELECT count(*) FROM (SELECT %s FROM t INTERSECT SELECT fine FROM t) | 0
+          SELECT %s = ANY([1.005]) FROM t | false
+          SELECT %s IN (SELECT fine FROM t) FROM t | false
+          SELECT list_contains([fine], %s) FROM t | false
+          SELECT (1, %s) = (1, fine) FROM t | false
+          """)
+  void refusesToRoundADecimalBesideASum(String template, String expectedValue) {
+    engine.assertRefused(DECIMAL_SOURCE + template.formatted("total"), "which rounds it");
+    assertThat(engine.readValues(DECIMAL_SOURCE + template.formatted("total::DECIMAL(38,3)")))
+        .containsExactly(expectedValue);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          coalesce(total, 0.000) | 1.01
+          greatest(total, 1.500) | 1.50
+          total = fine OR total IN (1.005, 2.005) OR total BETWEEN 0.001 AND fine | false
+          total + fine | 2.015
+          total * fine | 1.01505
+          round(total * fine, 2) | 1.02
+          coalesce(fine::DECIMAL(38,2), total) | 1.01
+          CAST(fine AS DECIMAL(38,1)) | 1.0
+          """)
+  void acceptsDecimalsThatAreNotRoundedImplicitly(String expression, String expectedValue) {
+    assertThat(engine.readValues(DECIMAL_SOURCE + "SELECT " + expression + " FROM t"))
+        .containsExactly(expectedValue);
   }
 
   private static String joinTerms(int termCount, String separator, String template) {
