@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>foldlake-peer-fluss</artifactId>
-  <description>Apache Fluss under the peer workload</description>
+  <description>Apache Fluss under the peer and host workloads</description>
   <dependencies>
     <dependency>
       <groupId>org.apache.fluss</groupId>
@@ -18,6 +18,12 @@
       <groupId>org.apache.fluss</groupId>
       <artifactId>fluss-client</artifactId>
       <version>1.0.0</version>
+    </dependency>
+    <!-- The projections of the host workload need Arrow's schema classes. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-vector</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -126,7 +126,8 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
 
   @Option(
       names = "--compare",
-      description = "Alternate runs of Foldlake, Paimon and Fluss with the peer profile.")
+      description =
+          "Alternate runs of Foldlake with Paimon and Fluss (peer profile) or Fluss (host profile).")
   private boolean compare;
 
   @Option(
@@ -182,7 +183,9 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     if (compare) {
       Comparison comparison = compareSystems();
       Report summary = comparison.createReport();
-      Target.addResults(summary, ProfileTargets.COMPARISON, isStandardRun(workload));
+      if (workloadOptions.getProfile() == Profile.PEER) {
+        Target.addResults(summary, ProfileTargets.COMPARISON, isStandardRun(workload));
+      }
       return printReport(summary, comparison.formatText() + "\n" + summary.formatText());
     }
     Report report =
@@ -254,9 +257,10 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
           "--phases needs --profile=reads, which allows neither --driver-count nor --keep-table");
     }
     workloadOptions.checkMergeRule(compare);
-    if (compare && workloadOptions.getProfile() != Profile.PEER) {
+    if (compare && PeerProcess.listPeers(workloadOptions.getProfile()).isEmpty()) {
       throw FoldlakeException.invalidArgument(
-          "--compare needs --profile=peer, not profile=%s", workloadOptions.getProfile());
+          "--compare needs --profile=peer or --profile=host, not profile=%s",
+          workloadOptions.getProfile());
     }
   }
 
@@ -295,7 +299,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
               outputDirectory == null
                   ? null
                   : Files.createDirectories(outputDirectory.resolve("run-" + run))));
-      for (PeerProcess peer : PeerProcess.values()) {
+      for (PeerProcess peer : PeerProcess.listPeers(workloadOptions.getProfile())) {
         reportStep("Run %d of %d: %s".formatted(run, runCount, peer.getName()));
         comparison.addReport(peer.getName(), peer.runWorkload(workload, parentDirectory));
       }

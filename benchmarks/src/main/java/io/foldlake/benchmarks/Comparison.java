@@ -17,6 +17,7 @@ final class Comparison {
           "server_cores",
           HEADLINE,
           "delivery_p99_ms",
+          "lookup_p99_ms",
           "written_bytes_per_change",
           "verified");
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.benchmarks.metrics.Json;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.peers.PeerRunner;
+import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Workload;
 import java.io.File;
 import java.io.IOException;
@@ -31,6 +32,17 @@ enum PeerProcess {
 
   PeerProcess(String mainClass) {
     this.mainClass = mainClass;
+  }
+
+  /**
+   * Returns the peers that can run {@code profile}. Paimon has no server for lookups or replicas.
+   */
+  static List<PeerProcess> listPeers(Profile profile) {
+    return switch (profile) {
+      case PEER -> List.of(PAIMON, FLUSS);
+      case HOST -> List.of(FLUSS);
+      default -> List.of();
+    };
   }
 
   String getName() {
@@ -100,7 +112,7 @@ enum PeerProcess {
    */
   private List<String> getHeapOptions(long rowCount) {
     if (this == FLUSS) {
-      return List.of("-Xmx4g", "-XX:+UseParallelGC");
+      return List.of("-Xms12g", "-Xmx12g", "-XX:+UseParallelGC");
     }
     long machineMib =
         ((com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())

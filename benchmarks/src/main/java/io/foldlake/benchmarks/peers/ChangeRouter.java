@@ -2,6 +2,7 @@ package io.foldlake.benchmarks.peers;
 
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
 import io.foldlake.benchmarks.workload.Traffic;
@@ -100,5 +101,14 @@ public final class ChangeRouter {
    */
   public Map<Long, Long> getSampledVersions() {
     return sampledVersions;
+  }
+
+  /** Adds a violation for each of {@link #getSampledVersions} that {@code actual} lacks. */
+  public void checkVersions(String source, Map<Long, Long> actual, Violations violations) {
+    sampledVersions.forEach((key, version) ->
+        violations.checkEqual(
+            "The last version of key=%d in %s".formatted(key, source),
+            version,
+            actual.getOrDefault(key, KeyEvent.ABSENT)));
   }
 }

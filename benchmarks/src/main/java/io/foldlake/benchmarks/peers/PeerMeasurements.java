@@ -3,6 +3,7 @@ package io.foldlake.benchmarks.peers;
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.metrics.SampleSeries;
+import io.foldlake.benchmarks.verification.Violations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,19 @@ public final class PeerMeasurements {
   final SampleSeries cpuSeconds = new SampleSeries();
   final SampleSeries writtenBytes = new SampleSeries();
   final LatencySeries delivery = new LatencySeries();
+  final LatencySeries lookups = new LatencySeries();
+  private final Violations violations = new Violations();
+
+  public Violations getViolations() {
+    return violations;
+  }
+
+  /**
+   * Records that the result of a lookup scheduled {@code sendMicros} into the run has just arrived.
+   */
+  public void recordLookup(RunClock clock, long sendMicros) {
+    lookups.recordLatency(sendMicros, clock.getElapsedMicros() - sendMicros);
+  }
 
   /**
    * Records the changes committed so far and the resources that {@code process} has used.

@@ -4,13 +4,13 @@ import io.foldlake.benchmarks.driver.TaskGroup;
 import io.foldlake.benchmarks.metrics.Json;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.RunClock;
-import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.metrics.SampleSeries;
 import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import org.HdrHistogram.Histogram;
 
 /** The main function of a peer's process: preloads, measures, verifies and writes a report. */
 public final class PeerRunner {
@@ -66,15 +66,9 @@ public final class PeerRunner {
               tasks.startTask("peer", () -> system.writeChanges(router, clock, measurements))),
           PeerSystem.STEP_TIMEOUT.plusSeconds(schedule.getTotalSeconds()));
     }
-    Violations violations = new Violations();
-    Map<Long, Long> actual = system.readVersions(router.getSampledVersions().keySet());
-    router
-        .getSampledVersions()
-        .forEach((key, version) ->
-            violations.checkEqual(
-                "The last version of key=" + key,
-                version,
-                actual.getOrDefault(key, KeyEvent.ABSENT)));
+    Violations violations = measurements.getViolations();
+    router.checkVersions(
+        "the table", system.readVersions(router.getSampledVersions().keySet()), violations);
 
     int start = schedule.warmupSeconds();
     int end = schedule.getEndSecond();
@@ -88,9 +82,24 @@ public final class PeerRunner {
     report.putNumber(
         "written_bytes_per_change",
         measurements.writtenBytes.getIncrease(start, end) / changeCount);
+    if (workload.analysts() != null) {
+      Histogram lookups = measurements.lookups.sumSeconds(start, end);
+      report.putNumber(
+          "lookups_per_second", (double) lookups.getTotalCount() / schedule.durationSeconds());
+      report.putLatencies("lookup", lookups);
+      report.putNumber(
+          "changes_per_cpu_second_without_analysts",
+          sumPhasesWithoutAnalysts(measurements.changeCounts, schedule)
+              / sumPhasesWithoutAnalysts(measurements.cpuSeconds, schedule));
+    }
     report.putNumber("preload_seconds", preloadSeconds);
     report.putValue("verified", violations.getMessages().isEmpty());
     report.putValue("violations", violations.getMessages());
     return report;
+  }
+
+  private static double sumPhasesWithoutAnalysts(SampleSeries series, Schedule schedule) {
+    return series.getIncrease(schedule.getPhaseStartSecond(0), schedule.getPhaseStartSecond(1))
+        + series.getIncrease(schedule.getPhaseStartSecond(3), schedule.getPhaseStartSecond(4));
   }
 }

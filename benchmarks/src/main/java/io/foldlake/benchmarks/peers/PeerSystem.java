@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.function.LongToIntFunction;
 
 /**
- * Another table store under the {@code peer} workload. Each runs in a process with its own class
- * path.
+ * Another table store under the {@code peer} or {@code host} workload. Each runs in a process with
+ * its own class path.
  */
 public interface PeerSystem {
   /** The time that any one step of a peer's run may take, beyond the schedule. */

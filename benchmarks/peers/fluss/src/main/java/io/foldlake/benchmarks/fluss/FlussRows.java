@@ -6,14 +6,17 @@ import org.apache.fluss.metadata.Schema;
 import org.apache.fluss.row.BinaryString;
 import org.apache.fluss.row.Decimal;
 import org.apache.fluss.row.GenericRow;
+import org.apache.fluss.row.InternalRow;
 import org.apache.fluss.row.TimestampNtz;
 import org.apache.fluss.types.DataTypes;
 
 /** Converts generated shipments to Fluss rows. Not thread-safe. */
 final class FlussRows {
   static final String KEY = "shipment_id";
+  static final String VERSION = "updated_at";
+  static final int LATITUDE_INDEX = 9;
   static final int VERSION_INDEX = 12;
-  static final int TIMESTAMP_PRECISION = 6;
+  private static final int TIMESTAMP_PRECISION = 6;
 
   static final Schema SCHEMA =
       Schema.newBuilder()
@@ -29,7 +32,7 @@ final class FlussRows {
           .column("latitude", DataTypes.DOUBLE())
           .column("longitude", DataTypes.DOUBLE())
           .column("eta", DataTypes.TIMESTAMP(TIMESTAMP_PRECISION))
-          .column("updated_at", DataTypes.TIMESTAMP(TIMESTAMP_PRECISION))
+          .column(VERSION, DataTypes.TIMESTAMP(TIMESTAMP_PRECISION))
           .column("event_count", DataTypes.INT())
           .primaryKey(KEY)
           .build();
@@ -62,6 +65,10 @@ final class FlussRows {
         TimestampNtz.fromMicros(shipment.etaMicros),
         TimestampNtz.fromMicros(version),
         shipment.eventCount);
+  }
+
+  static long getVersion(InternalRow row, int columnIndex) {
+    return row.getTimestampNtz(columnIndex, TIMESTAMP_PRECISION).toEpochMicros();
   }
 
   private static BinaryString[] encodeCodes(List<String> codes) {

@@ -12,8 +12,9 @@ import org.apache.fluss.shaded.zookeeper3.org.apache.zookeeper.server.ServerCnxn
 import org.apache.fluss.shaded.zookeeper3.org.apache.zookeeper.server.ZooKeeperServer;
 
 /**
- * A whole Fluss cluster in one process on loopback: ZooKeeper, a coordinator and a tablet server.
- * Prints the coordinator's port, and ends when standard input closes.
+ * A whole Fluss cluster in one process on loopback: ZooKeeper, a coordinator and tablet servers.
+ * The arguments are the data directory and the number of tablet servers. Prints the coordinator's
+ * port, and ends when standard input closes.
  */
 public final class FlussServer {
   private static final String HOST = "127.0.0.1";
@@ -32,12 +33,8 @@ public final class FlussServer {
             HOST + ":" + zooKeeper.getLocalPort(),
             "bind.listeners",
             "FLUSS://" + HOST + ":0",
-            "data.dir",
-            directory.resolve("local").toString(),
             "remote.data.dir",
             directory.resolve("remote").toString(),
-            "tablet-server.id",
-            "0",
             "kv.rocksdb.block.cache-size",
             "512mb",
             "netty.server.num-worker-threads",
@@ -47,7 +44,12 @@ public final class FlussServer {
             "1.0");
     CoordinatorServer coordinator = new CoordinatorServer(Configuration.fromMap(options));
     coordinator.start();
-    new TabletServer(Configuration.fromMap(options)).start();
+    for (int id = 0; id < Integer.parseInt(arguments[1]); id++) {
+      Configuration configuration = Configuration.fromMap(options);
+      configuration.setString("tablet-server.id", Integer.toString(id));
+      configuration.setString("data.dir", directory.resolve("local-" + id).toString());
+      new TabletServer(configuration).start();
+    }
     System.out.println(
         HOST + ":" + coordinator.getRpcServer().getBindEndpoints().getFirst().getPort());
     System.in.readAllBytes();

@@ -8,6 +8,7 @@ import io.foldlake.benchmarks.peers.ChangeRouter;
 import io.foldlake.benchmarks.peers.PeerMeasurements;
 import io.foldlake.benchmarks.peers.PeerRunner;
 import io.foldlake.benchmarks.peers.PeerSystem;
+import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Shipment;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
@@ -18,16 +19,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.fluss.bucketing.BucketingFunction;
 import org.apache.fluss.client.ConnectionFactory;
+import org.apache.fluss.client.admin.Admin;
+import org.apache.fluss.client.admin.OffsetSpec;
 import org.apache.fluss.client.lookup.LookupResult;
 import org.apache.fluss.client.lookup.Lookuper;
 import org.apache.fluss.client.table.Table;
@@ -41,8 +47,9 @@ import org.apache.fluss.row.encode.CompactedKeyEncoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Apache Fluss with one replica, no fsync, no lake tiering and no reader. Only the server process's
- * CPU time counts, although the clients encode rows and assign buckets.
+ * Apache Fluss with the profile's nodes and replicas, without fsync, lake tiering or scans. It has
+ * readers and lookups only in {@code host}. Only the server process's CPU time counts, although the
+ * clients encode rows and assign buckets.
  */
 public final class FlussSystem implements PeerSystem {
   private static final int MAX_CLIENT_COUNT = 8;
@@ -50,16 +57,31 @@ public final class FlussSystem implements PeerSystem {
   private static final long SAMPLE_INTERVAL_MILLIS = 250;
   private static final long START_DELAY_MILLIS = 3000;
 
-  /** Five times the default, for larger batches. */
-  private static final String BATCH_TIMEOUT = "500ms";
+  /** Five times the default timeout, for larger batches, as delivery is not measured. */
+  private static final Map<String, String> PEER_CLIENT_OPTIONS =
+      Map.of("client.writer.batch-timeout", "500ms");
 
+  /** By default, a lookup waits 100 ms for others, and a reader's poll returns 500 records. */
+  private static final Map<String, String> HOST_CLIENT_OPTIONS =
+      Map.of("client.lookup.batch-timeout", "1ms", "client.scanner.log.max-poll-records", "10000");
+
+  private static final TablePath TABLE_PATH = TablePath.of("fluss", "shipments");
+
+  private final Workload workload;
+  private final Profile profile;
+  private final Configuration configuration;
+  private final Admin admin;
   private final Traffic traffic;
   private final int bucketCount;
   private final Process server;
   private final List<Table> tables = new ArrayList<>();
   private final LongAdder acknowledgedCount = new LongAdder();
+  private @Nullable FlussReaders readers;
+  private @Nullable FlussLookups lookups;
 
   private FlussSystem(Workload workload, Path directory) throws Exception {
+    this.workload = workload;
+    profile = Profile.valueOf(workload.profile().toUpperCase(Locale.ROOT));
     traffic = workload.traffic();
     bucketCount = workload.bucketCount();
     List<String> command =
@@ -73,7 +95,8 @@ public final class FlussSystem implements PeerSystem {
             "-cp",
             System.getProperty("java.class.path"),
             FlussServer.class.getName(),
-            directory.toString()));
+            directory.toString(),
+            Integer.toString(profile.getDefaultNodeCount())));
     server = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     String address =
         requireNonNull(
@@ -81,23 +104,37 @@ public final class FlussSystem implements PeerSystem {
             "the Fluss server did not start");
     // Fluss registers the tablet server, and later elects bucket leaders, after the calls return.
     Thread.sleep(START_DELAY_MILLIS);
-    Configuration configuration =
-        Configuration.fromMap(
-            Map.of("bootstrap.servers", address, "client.writer.batch-timeout", BATCH_TIMEOUT));
-    TablePath path = TablePath.of("fluss", "shipments");
+    configuration =
+        Configuration.fromMap(profile == Profile.HOST ? HOST_CLIENT_OPTIONS : PEER_CLIENT_OPTIONS);
+    configuration.setString("bootstrap.servers", address);
     TableDescriptor descriptor =
         TableDescriptor.builder()
             .schema(FlussRows.SCHEMA)
             .distributedBy(bucketCount, FlussRows.KEY)
+            .property(
+                "table.replication.factor", Integer.toString(profile.getDefaultReplicaCount()))
             .build();
-    ConnectionFactory.createConnection(configuration)
-        .getAdmin()
-        .createTable(path, descriptor, false)
-        .get();
+    admin = ConnectionFactory.createConnection(configuration).getAdmin();
+    admin.createTable(TABLE_PATH, descriptor, false).get();
     Thread.sleep(START_DELAY_MILLIS);
     for (int i = 0; i < Math.min(MAX_CLIENT_COUNT, bucketCount); i++) {
-      tables.add(ConnectionFactory.createConnection(configuration).getTable(path));
+      tables.add(openTable());
     }
+  }
+
+  /** Returns the table on a new connection. */
+  private Table openTable() {
+    return ConnectionFactory.createConnection(configuration).getTable(TABLE_PATH);
+  }
+
+  private Map<Integer, Long> listEndOffsets() throws InterruptedException, ExecutionException {
+    return admin
+        .listOffsets(
+            TABLE_PATH,
+            IntStream.range(0, bucketCount).boxed().toList(),
+            new OffsetSpec.LatestSpec())
+        .all()
+        .get();
   }
 
   public static void main(String[] arguments) {
@@ -137,6 +174,10 @@ public final class FlussSystem implements PeerSystem {
           return index;
         });
     acknowledgedCount.reset();
+    if (profile == Profile.HOST) {
+      readers = new FlussReaders(workload, this::openTable, listEndOffsets());
+      lookups = new FlussLookups(workload, this::openTable);
+    }
   }
 
   @Override
@@ -152,6 +193,24 @@ public final class FlussSystem implements PeerSystem {
                   Thread.sleep(SAMPLE_INTERVAL_MILLIS);
                 }
               });
+      Map<Integer, Map<Long, Long>> versionsByReader = new ConcurrentHashMap<>();
+      List<CompletableFuture<Void>> readTasks = new ArrayList<>();
+      for (int i = 0; readers != null && i < readers.getReaderCount(); i++) {
+        int index = i;
+        readTasks.add(
+            tasks.startTask(
+                "reader-" + index,
+                () ->
+                    versionsByReader.put(
+                        index, requireNonNull(readers).readChanges(index, clock, measurements))));
+      }
+      for (int i = 0; lookups != null && i < lookups.getConnectionCount(); i++) {
+        int index = i;
+        readTasks.add(
+            tasks.startTask(
+                "lookups-" + index,
+                () -> requireNonNull(lookups).runLookups(index, clock, measurements)));
+      }
       tasks.awaitTasks(
           "the writers",
           IntStream.range(0, getWriterCount())
@@ -162,6 +221,12 @@ public final class FlussSystem implements PeerSystem {
               .toList(),
           Duration.ofDays(1));
       measurements.recordProgress(clock, acknowledgedCount.sum(), server.toHandle(), 0);
+      if (readers != null) {
+        readers.setEndOffsets(listEndOffsets());
+      }
+      tasks.awaitTasks("the readers and lookups", readTasks, STEP_TIMEOUT);
+      versionsByReader.forEach((index, versions) ->
+          router.checkVersions("reader " + index, versions, measurements.getViolations()));
     }
   }
 
@@ -184,10 +249,7 @@ public final class FlussSystem implements PeerSystem {
     for (Map.Entry<Long, CompletableFuture<LookupResult>> result : results.entrySet()) {
       InternalRow row = result.getValue().get().getSingletonRow();
       if (row != null) {
-        versions.put(
-            result.getKey(),
-            row.getTimestampNtz(FlussRows.VERSION_INDEX, FlussRows.TIMESTAMP_PRECISION)
-                .toEpochMicros());
+        versions.put(result.getKey(), FlussRows.getVersion(row, FlussRows.VERSION_INDEX));
       }
     }
     return versions;
