@@ -33,6 +33,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [The engine's remaining CPU and bytes](engine-costs.md)
 - [Unflushed files: a deferred flush](unflushed-files.md)
 - [Dictionary codes from the sort to the encoders](dictionary-codes.md)
+- [The engine's CPU, a third pass](engine-cpu-third-pass.md)
 - [Merge policy](merge-policy.md)
 - [Loads whose commits arrive out of key order](unordered-loads.md)
 - [Manifests, the snapshot index and writer histories](manifests.md)

@@ -29,7 +29,7 @@ the full profile's load for each owner. Nodes and driver shared four cores of a 
 
 A quarter of the bytes are saved. **No gain in CPU was established**: the two pairs disagree, and a profile predicted only 6%. The first pair had a profiler attached,
 and the last build also has unrelated changes. `peer` has 80,000 changes a snapshot, which exceed the size limit.
-It wrote 163 and 162 bytes a change.
+It wrote 163 and 162 bytes a change. Such a chunk was [later divided](engine-cpu-third-pass.md) into several files.
 
 ## Costs
 
