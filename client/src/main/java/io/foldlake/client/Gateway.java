@@ -46,7 +46,7 @@ final class Gateway {
    * delays no failover: the checks of hundreds of subtasks make the next snapshot later still. See
    * journal/parallel-readers.md.
    */
-  private static final long STREAM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+  static final long STREAM_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** Replaces a connection that is probably dead. */
   private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);

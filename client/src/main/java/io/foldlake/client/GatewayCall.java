@@ -19,6 +19,14 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
     void handleClose(GatewayCall call, @Nullable CallFailure failure);
   }
 
+  /**
+   * How much of a changelog stream's silence counts from before its reader waits for it, which is
+   * after a snapshot has arrived on other streams. The remainder lets that snapshot arrive without
+   * a health check. See journal/standbys.md.
+   */
+  private static final long MAX_EARLIER_SILENCE_NANOS =
+      Gateway.STREAM_SILENCE_NANOS - Gateway.SILENCE_NANOS / 2;
+
   private final Gateway gateway;
   private final ClientCall<byte[], byte[]> call;
   private final Listener listener;
@@ -75,7 +83,10 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
   /** Sets whether a reply is expected. Only calls that wait cause health checks. */
   void setWaiting(boolean isNowWaiting) {
     if (isNowWaiting && !isWaiting) {
-      lastActivityNanos = System.nanoTime();
+      long nowNanos = System.nanoTime();
+      lastActivityNanos =
+          nowNanos
+              - (canBeIdle ? Math.min(nowNanos - lastActivityNanos, MAX_EARLIER_SILENCE_NANOS) : 0);
     }
     isWaiting = isNowWaiting;
   }

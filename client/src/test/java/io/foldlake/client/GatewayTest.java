@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.netty.NettyChannelBuilder;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,25 +15,9 @@ class GatewayTest extends ScriptedClusterTest {
   void checksSilentStreamLaterThanSilentRequest(
       boolean canBeIdle, long silenceMillis, boolean expectsReport) {
     long startNanos = System.nanoTime();
-    Gateway gateway =
-        new Gateway(
-            cluster.gateways.get(0).proxy.getEndpoint(),
-            address ->
-                NettyChannelBuilder.forAddress(address.host(), address.port())
-                    .usePlaintext()
-                    .build(),
-            new LivenessReports());
+    Gateway gateway = createGateway();
     try {
-      GatewayCall call =
-          gateway.startCall(
-              FlightMethod.DO_GET,
-              new GatewayCall.Listener() {
-                @Override
-                public void handleMessage(GatewayCall source, byte[] message) {}
-
-                @Override
-                public void handleClose(GatewayCall source, CallFailure failure) {}
-              });
+      GatewayCall call = startSilentCall(gateway);
       if (canBeIdle) {
         call.allowIdleness();
       }
@@ -45,5 +30,44 @@ class GatewayTest extends ScriptedClusterTest {
     } finally {
       gateway.closeGateway();
     }
+  }
+
+  @Test
+  void countsAStreamsSilenceFromBeforeItsReaderWaits() throws InterruptedException {
+    Gateway gateway = createGateway();
+    try {
+      GatewayCall call = startSilentCall(gateway);
+      call.allowIdleness();
+      call.setWaiting(false);
+      Thread.sleep(1000);
+      long waitNanos = System.nanoTime();
+      call.setWaiting(true);
+
+      assertThat(gateway.needsCheck(waitNanos + TimeUnit.MILLISECONDS.toNanos(170))).isFalse();
+      assertThat(gateway.needsCheck(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(180)))
+          .isTrue();
+    } finally {
+      gateway.closeGateway();
+    }
+  }
+
+  private Gateway createGateway() {
+    return new Gateway(
+        cluster.gateways.get(0).proxy.getEndpoint(),
+        address ->
+            NettyChannelBuilder.forAddress(address.host(), address.port()).usePlaintext().build(),
+        new LivenessReports());
+  }
+
+  private static GatewayCall startSilentCall(Gateway gateway) {
+    return gateway.startCall(
+        FlightMethod.DO_GET,
+        new GatewayCall.Listener() {
+          @Override
+          public void handleMessage(GatewayCall source, byte[] message) {}
+
+          @Override
+          public void handleClose(GatewayCall source, CallFailure failure) {}
+        });
   }
 }
