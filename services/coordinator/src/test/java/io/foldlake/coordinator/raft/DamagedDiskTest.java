@@ -217,8 +217,10 @@ class DamagedDiskTest {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       group.commitSnapshots(5);
       List<String> members = group.listMembersLeaderFirst();
-      group.stopMember(members.get(0));
+      // The follower stops first, since both followers would elect a leader while the old one
+      // closes.
       group.stopMember(members.get(1));
+      group.stopMember(members.get(0));
       group.startMember(members.get(1));
       group.assertNoLeader();
       group.getLog(members.get(1)).overrideRecovery();
