@@ -80,6 +80,7 @@ A repeated truncate or deleting snapshot is not in the sum. Both need one partit
 Late events never return the sum to 0, so three kinds of ordinary input needed evidence that they are new. A partition that lags within one import: older hashes stay in sorted arrays, 64 MB for 4 million events.
 MySQL's times, which have a resolution of seconds and can decrease: the position has the greatest log offset. The rest of an interrupted snapshot: it counts only if a change has followed its rows.
 Late events across imports remain undetermined, and exit with 1.
+On four busy cores, alternately, a replay of 200,000 events took 25.7 and 27.8 s of user CPU time, against 20.3 and 18.7 s without the sum. Their first import took 14.1 s against 15.1 s, once each.
 
 Defaults without schemas remain too. Their event equals that of `SET price = 2.25`, so a refusal would stop every update of a double or of a long binary value under the default identity.
 
