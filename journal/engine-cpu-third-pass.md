@@ -80,3 +80,9 @@ Compiler options, on Owner. Each row has the runs of two rounds, which compare w
 | `InlineSmallCode=400`, no cold inlining, type speculation or merged allocations | Not run; 19.3 | Not run; 26,019 |
 
 Only `InlineSmallCode=400` compiles less. It made Engine's scans 3 to 20% slower in all three runs, as [earlier](compilation-policy.md#small-compilations-slow-down-scans), so the defaults stay.
+
+## The division into several unflushed files is reverted
+
+It is in c458a7a7. It saved no CPU time on one node. In [a quarter of `peak`](dunmore-runs.md), overloaded owners took it for every round, and lookups and scans then converted the files that merges had released:
+2.5% of the cluster's CPU time and 9.3% of its slowest owner's, against 0.3 to 0.4% in an overloaded run without it. The two runs had different sizes and hosts, and the reverted build has not run there.
+Concurrent readers each convert the same file, which a single load for each file would avoid.

@@ -12,7 +12,6 @@ import io.foldlake.format.parquet.PageCache;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.table.ModelTable.Write;
 import io.foldlake.table.compaction.SparseFiles;
-import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import java.io.IOException;
@@ -20,12 +19,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UnflushedFileTest {
@@ -127,48 +123,6 @@ class UnflushedFileTest {
     assertThat(listSlices())
         .extracting(slice -> slice.file().isChangelog())
         .containsExactly(true, false);
-  }
-
-  /** Returns the files of the newest runs, after two commits that each write every key. */
-  private static List<ObjectRef> rewriteEveryKey(int keyCount, int bucketCount) {
-    var table = new ModelTable(KeyShape.INT64, keyCount, bucketCount, 32);
-    // A file holds 32 KiB of old and new rows, and a chunk 128 KiB of new ones.
-    var limits = new SizeLimits(256 << 10, 8192);
-    IntFunction<TableEngine> engines =
-        memoryBytes ->
-            new TableEngine(
-                ModelTable.TABLE_ID,
-                table.store,
-                new TableMemory(memoryBytes),
-                new SeededScheduler(1),
-                limits);
-    TableEngine owner = engines.apply(64 << 20);
-    table.commitWrites(
-        owner, IntStream.range(0, keyCount).mapToObj(key -> put(key, key)).toArray(Write[]::new));
-    table.commitWrites(
-        owner,
-        IntStream.range(0, keyCount)
-            .mapToObj(key -> key % 7 == 0 ? delete(key) : put(key, key + 1))
-            .toArray(Write[]::new));
-    table.checkVersion(owner, table.getHead());
-    table.checkVersion(engines.apply(64 << 20), table.getHead());
-    return table.getHead().buckets().stream()
-        .flatMap(bucket -> bucket.runs().getLast().slices().stream())
-        .map(Slice::file)
-        .toList();
-  }
-
-  @Test
-  void dividesALargerChunkIntoFilesOfWholeBuckets() {
-    List<ObjectRef> files = rewriteEveryKey(1000, 16);
-    assertThat(files).hasSize(16).allMatch(ObjectRef::isChangelog);
-    assertThat(Set.copyOf(files)).hasSizeBetween(3, 8);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1000, 2", "4000, 64"})
-  void writesDataFilesForALargeBucketOrChunk(int keyCount, int bucketCount) {
-    assertThat(rewriteEveryKey(keyCount, bucketCount)).noneMatch(ObjectRef::isChangelog);
   }
 
   @Test

@@ -72,14 +72,6 @@ public final class SliceStore {
     return Math.min(limits.sliceBytes(), caches.convertedFiles().getCapacityBytes()) / 8;
   }
 
-  /**
-   * Returns the most new rows of a chunk that has unflushed files. Larger ones would be evicted
-   * before their first merge, which would then have to convert them.
-   */
-  public long getMaxUnflushedChunkBytes() {
-    return Math.min(limits.sliceBytes() / 2, caches.residentFiles().getCapacityBytes() / 32);
-  }
-
   /** Returns the file of {@code slice} if it is in memory with the columns of {@code schema}. */
   public @Nullable ResidentFile findResidentFile(TableSchema schema, Slice slice) {
     ResidentFile resident = caches.residentFiles().getValue(slice.file());

@@ -148,8 +148,8 @@ public final class SliceWriter {
   }
 
   /**
-   * Makes the slices name {@code file}, an {@link UnflushedFile} of exactly the rows up to the next
-   * {@link #flushFile}. These must be resident and fit one file.
+   * Makes the slices name {@code file}, an {@link UnflushedFile} of exactly the rows that follow.
+   * These must be resident and fit one file.
    */
   public void useChangelogFile(ObjectRef file) {
     changelogFile = file;

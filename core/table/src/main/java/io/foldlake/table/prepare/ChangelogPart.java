@@ -48,7 +48,6 @@ final class ChangelogPart {
   private int fileFromKey;
   private int nextKey;
   private int changeCount;
-  private long incomingBytes;
   private long oldRowBytes;
   private int maxStepKeyCount;
   private int stepKeyCount;
@@ -108,7 +107,7 @@ final class ChangelogPart {
     stepKeyCount = maxStepKeyCount;
     int fromRow = keys.groupStarts()[nextKey];
     int toRow = keys.groupStarts()[toKey];
-    incomingBytes = incoming.getSizeBytes(nextKey, toKey);
+    long incomingBytes = incoming.rows().rows().getSizeBytes(fromRow, toRow);
     int repeatedCount = toRow - fromRow - keyCount;
     // A row that a later one replaces can also be a before-image.
     long newImageBytes =
@@ -156,7 +155,8 @@ final class ChangelogPart {
       FoldlakeException refusal, int toKey, List<SliceMatches> matches) {
     long[] keyBytes = new long[toKey];
     for (int key = nextKey; key < toKey; key++) {
-      keyBytes[key] = incoming.getSizeBytes(key, key + 1);
+      keyBytes[key] =
+          incoming.rows().rows().getSizeBytes(keys.groupStarts()[key], keys.groupStarts()[key + 1]);
     }
     for (SliceMatches match : matches) {
       long rowBytes = FetchedRows.estimateRowBytes(schema, match.slice());
@@ -228,7 +228,7 @@ final class ChangelogPart {
   boolean hasOneSmallFile() {
     return files.isEmpty()
         && changeCount > 0
-        && oldRowBytes + incomingBytes <= store.getMaxUnflushedFileBytes();
+        && oldRowBytes + incoming.rows().rows().getSizeBytes() <= store.getMaxUnflushedFileBytes();
   }
 
   /** Like {@link #flushFile}, for a file that slices name instead of a data file. */

@@ -11,13 +11,11 @@ import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
-import io.foldlake.table.read.FetchedRows;
 import io.foldlake.table.read.KeySearch;
 import io.foldlake.table.read.SliceMatches;
 import io.foldlake.table.read.SortedKeys;
 import io.foldlake.table.read.Tombstones;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one chunk of commits to a set of bucket states, once. One search for the old rows yields
@@ -192,26 +189,21 @@ public final class ChunkPreparer {
 
   /** The new rows are among the incoming ones, so ranges of keys are resolved in parallel. */
   private List<ChangelogFile> replaceRows(long snapshotId) {
-    if (keys.getKeyCount() == 0) {
-      return List.of();
-    }
-    int[] unflushedStarts = findUnflushedPartStarts();
-    int[] partStarts = unflushedStarts != null ? unflushedStarts : findEqualPartStarts();
-    int partCount = partStarts.length - 1;
+    int partCount = Math.ceilDiv(keys.getKeyCount(), store.getLimits().getChangelogKeyCount());
     ChangelogPart[] parts = new ChangelogPart[partCount];
     ParallelLoop.runIterations(
         store.getScheduler(),
         partCount,
         index -> {
-          parts[index] = createChangelogPart(snapshotId, partStarts[index]);
-          parts[index].resolveKeys(partStarts[index + 1], oldRows, resolver::resolveKeys);
+          parts[index] = createChangelogPart(snapshotId, getPartStart(index, partCount));
+          parts[index].resolveKeys(
+              getPartStart(index + 1, partCount), oldRows, resolver::resolveKeys);
         });
-    if (unflushedStarts != null && Arrays.stream(parts).allMatch(ChangelogPart::hasOneSmallFile)) {
-      for (int index = 0; index < partCount; index++) {
-        sliceWriter.useChangelogFile(parts[index].finishUnflushedFile());
-        runWriter.appendRows(incoming.rows(), partStarts[index], partStarts[index + 1], _ -> true);
-        sliceWriter.flushFile();
-      }
+    if (partCount == 1
+        && parts[0].hasOneSmallFile()
+        && isResident(incoming.rows().rows().getSizeBytes())) {
+      sliceWriter.useChangelogFile(parts[0].finishUnflushedFile());
+      runWriter.appendRows(incoming.rows(), null, _ -> true);
       return collectFiles(parts);
     }
     ParallelLoop.runIterations(
@@ -220,56 +212,16 @@ public final class ChunkPreparer {
         index -> {
           if (index < partCount) {
             parts[index].flushFile();
-          } else {
-            runWriter.appendRows(
-                incoming.rows(), 0, keys.getKeyCount(), rows -> isResident(rows.getSizeBytes()));
+          } else if (keys.getKeyCount() > 0) {
+            runWriter.appendRows(incoming.rows(), null, rows -> isResident(rows.getSizeBytes()));
             runWriter.finishRuns();
           }
         });
     return collectFiles(parts);
   }
 
-  /** Returns the first key of each part, and then the key count. */
-  private int[] findEqualPartStarts() {
-    int partCount = Math.ceilDiv(keys.getKeyCount(), store.getLimits().getChangelogKeyCount());
-    return IntStream.rangeClosed(0, partCount)
-        .map(index -> (int) ((long) keys.getKeyCount() * index / partCount))
-        .toArray();
-  }
-
-  /**
-   * As {@link #findEqualPartStarts}, for parts of whole buckets that are each expected to fit an
-   * unflushed file. Returns null if a bucket or the chunk is too large.
-   */
-  private int @Nullable [] findUnflushedPartStarts() {
-    long newRowBytes = incoming.rows().rows().getSizeBytes();
-    if (newRowBytes > store.getMaxUnflushedChunkBytes() || !isResident(newRowBytes)) {
-      return null;
-    }
-    long maxFileBytes = store.getMaxUnflushedFileBytes();
-    // The size of the old rows is an estimate.
-    long targetFileBytes = maxFileBytes - maxFileBytes / 16;
-    int[] bucketStarts = keys.bucketStarts();
-    IntStream.Builder partStarts = IntStream.builder().add(0);
-    long partBytes = 0;
-    for (int index = 0; index < keys.getBucketCount(); index++) {
-      int fromKey = bucketStarts[index];
-      int toKey = bucketStarts[index + 1];
-      long bucketBytes =
-          incoming.getSizeBytes(fromKey, toKey)
-              + FetchedRows.estimateRows(
-                      definition.schema(), bucketMatches.get(index), fromKey, toKey)
-                  .totalBytes();
-      if (bucketBytes > maxFileBytes) {
-        return null;
-      }
-      if (partBytes > 0 && partBytes + bucketBytes > targetFileBytes) {
-        partStarts.add(fromKey);
-        partBytes = 0;
-      }
-      partBytes += bucketBytes;
-    }
-    return partStarts.add(keys.getKeyCount()).build().toArray();
+  private int getPartStart(int partIndex, int partCount) {
+    return (int) ((long) keys.getKeyCount() * partIndex / partCount);
   }
 
   /** Merged rows can be far larger than the incoming ones, so they are written step by step. */

@@ -62,26 +62,15 @@ final class RunWriter {
   }
 
   /**
-   * Appends the new rows of the keys of {@code oldRows}.
+   * Appends the new rows of the keys of {@code oldRows}, or of all keys if that is null.
    *
    * @param source has the changed rows
    * @param isResident decides for the new rows whether they also stay in memory
    */
-  void appendRows(ChangeBatch source, FetchedRows oldRows, Predicate<RowBatch> isResident) {
-    appendRows(source, oldRows.fromKey(), oldRows.toKey(), oldRows, isResident);
-  }
-
-  /** Appends the new rows of the keys {@code [fromKey, toKey)}, of which none is required. */
-  void appendRows(ChangeBatch source, int fromKey, int toKey, Predicate<RowBatch> isResident) {
-    appendRows(source, fromKey, toKey, null, isResident);
-  }
-
-  private void appendRows(
-      ChangeBatch source,
-      int fromKey,
-      int toKey,
-      @Nullable FetchedRows oldRows,
-      Predicate<RowBatch> isResident) {
+  void appendRows(
+      ChangeBatch source, @Nullable FetchedRows oldRows, Predicate<RowBatch> isResident) {
+    int fromKey = oldRows == null ? 0 : oldRows.fromKey();
+    int toKey = oldRows == null ? keys.getKeyCount() : oldRows.toKey();
     int[] writtenKeys = new int[toKey - fromKey];
     int[] rows = new int[toKey - fromKey];
     BitSet tombstones = new BitSet();

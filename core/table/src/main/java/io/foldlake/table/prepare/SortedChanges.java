@@ -45,11 +45,6 @@ public record SortedChanges(ChangeBatch rows, int[] commitIndexes, SortedKeys ke
         new ChangeBatch(reorderRows(sources, rowOrder), deletes), commitIndexes, keys);
   }
 
-  /** Returns the size of the rows of the keys {@code [fromKey, toKey)}. */
-  long getSizeBytes(int fromKey, int toKey) {
-    return rows.rows().getSizeBytes(keys.groupStarts()[fromKey], keys.groupStarts()[toKey]);
-  }
-
   /** Sorts consecutive batches of one commit, whose index is 0. */
   static SortedChanges sortCommit(TableDefinition definition, List<ChangeBatch> batches) {
     return sortChanges(
