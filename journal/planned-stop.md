@@ -30,3 +30,21 @@ on four cores of a machine with a load average above 100, before standbys. The l
 
 The committer misses the target of 500 ms. By its log, the new term began within 0.4 s of the signal, but then gave all buckets to one owner: a term starts with an
 owner count of 1, and buckets under 1 MiB move without a preload. Keeping the adopted owners' count was not tried.
+
+## A change of committer
+
+The target is met only where every node already owns buckets, and there in half of the runs. All runs had four nodes on four cores of a busy machine.
+
+| Longest commit gap | Runs |
+|---|---|
+| The command above, which has two owners | 1,104, 711 ms |
+| A new term keeps the adopted owners' count | 1,127 ms |
+| Also small buckets that must move are preloaded first (ed4f0070, not merged) | 814 ms |
+| Four owners, by `-Dfoldlake.bytesPerOwner=8000000 --rate 15000 --buckets 40`, with the kept count; the committer is not the leader | 332, 348, 468 ms |
+| The same; it is also the leader | 509, 544, 563 ms |
+
+The guess that the lost owner count caused the gap was wrong. The new term starts 100 to 300 ms after the old one ends. The rest is the first apply of a node that has owned no bucket:
+411 ms, and 278 ms after a preload, against 4 ms. It falls over five rounds, so it is probably code that is not compiled yet. Applying commits there beforehand was not tried.
+
+The count is kept anyway, since a busy small table otherwise returns to one owner. On 60 machines the old committer [became a cold owner](dunmore-runs.md), because only the current one
+owned no bucket. Now its successor owns none either, and the two are each other's spare. That rule has unit tests and no measurement.

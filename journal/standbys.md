@@ -82,3 +82,16 @@ A table that fits into the caches has no copies and no messages.
 - A standby first stopped when the cache of open files was half full. Shared files leave that cache only by eviction, so it is always full. A scenario test found it.
 - A hedge that won hid the owner's later error, so an owner that could not reach a gateway kept its buckets. Two existing tests found it.
 - A substitute's prepare used to cancel its node's own finished compactions, since their buckets were not in its request.
+
+## A paused gateway, again
+
+A stream's silence now counts from its last message, except that the reader must have waited for it for 175 ms. Without that rest, each late snapshot would check every stream.
+Longest delivery in three alternating runs of `bench --profile host --nodes 4 --memory 1g --rows 500000 --rate 15000 --buckets 40 --writers 8 --readers 2 --lookup-rate 0` with four owners:
+
+| Paused node, always an owner and a commit gateway | Before | After |
+|---|---|---|
+| Not the leader | 2.38, 1.38, 1.61 s | 1.24, 1.31, 1.48 s |
+| The leader | 1.43, 1.40, 2.43 s | 1.52, 1.75, 1.71 s |
+
+The leader was also the committer in the second run before, and in the first two after. Commits resume after 1.0 to 1.5 s in both builds. The additional health checks were not counted on many readers.
+While a compiler shared the cores, a killed committer still took 2.39 s, and a paused leader 1.95 s.

@@ -22,3 +22,7 @@ that stops the cluster if the returning node has changes that the coordinators l
 check took it for an emptied node, and waited for a lost one for good. A node now joins only with that record.
 
 **Tests.** `MissedDeletionScenarioTest`, `RepairTest.readsAListedObjectFromANodeOutsideTheMap`, `PlacementPlannerTest.addsANodeOnlyOnceItHasRecordedTheCluster`.
+
+**On real processes.** The reproducers of STOP-20, STOP-21 and OTHER-14 exit with 0; the last restored 64 objects. With a fault every 26 s, 10,000 changes/s and a retention of a minute,
+disk use grew by 321 MB in the first minute and by 109 MB in the next 156 s. STOP-22's schedule, at a tenth of its load, repaired each of nine faults within 79 s, and damaged files in 14 s.
+It had no wrong answer, but a delivery of 2.13 s and a commit gap of 5.64 s in partial partitions, on saturated cores. Its disk use grew from 1.2 to 2.1 GB in the last five minutes; what held that space was not examined.
