@@ -67,6 +67,17 @@ record StorageQuorum(List<MemberSet> memberSets, Set<String> emptyNodeIds) {
     return listNodesOfMajorities(selectMembers(listing, false));
   }
 
+  /** Returns the members that {@code listing} lacks, however few they are. */
+  List<String> findUnlistedNodes(ObjectStore.Listing listing) {
+    return new StorageQuorum(memberSets, Set.of())
+        .selectMembers(listing, false).stream()
+            .flatMap(set -> set.members().stream())
+            .map(Member::nodeId)
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
   /** Returns the empty nodes if they alone can have acknowledged a put, and otherwise none. */
   List<String> findEmptyMajority() {
     return listNodesOfMajorities(

@@ -61,6 +61,7 @@ final class TableRecovery {
   private final boolean acceptsLoss;
   private final TableState copy;
   private final ListedObjects objects;
+  private final List<String> unlistedNodeIds;
   private final SnapshotLog log;
   private final GarbageCollector collector;
   private final List<String> notes = new CopyOnWriteArrayList<>();
@@ -87,6 +88,7 @@ final class TableRecovery {
     this.quorum = quorum;
     this.copy = copy;
     objects = new ListedObjects(context.store(), quorum.requireComplete(listing));
+    unlistedNodeIds = quorum.findUnlistedNodes(listing);
     log = createLog(objects);
     collector = new GarbageCollector(copy.tableId(), log, objects);
   }
@@ -345,6 +347,9 @@ final class TableRecovery {
             Math.min(copy.changelogFloor(), snapshotFloor),
             snapshotFloor,
             id -> isComplete(head, snapshotFloor, id, List.of()));
+    if (snapshotFloor > copy.snapshotFloor() || changelogFloor > copy.changelogFloor()) {
+      requireAllNodes("its retained snapshots or changelog");
+    }
     SortedMap<String, Long> tags = new TreeMap<>();
     copy.tags()
         .forEach((name, snapshotId) -> {
@@ -353,6 +358,7 @@ final class TableRecovery {
           } else if (isComplete(head, headId, headId, List.of(snapshotId))) {
             tags.put(name, snapshotId);
           } else {
+            requireAllNodes("tag=" + name);
             notes.add("tag=%s is left out: snapshot_id=%d was deleted".formatted(name, snapshotId));
           }
         });
@@ -390,6 +396,20 @@ final class TableRecovery {
             tags,
             copy.deletionVersion(),
             List.of()));
+  }
+
+  /**
+   * Expiry stores its floors before it deletes, so an unlisted object above them has lost a copy,
+   * and any missing node can hold its last one. Giving up {@code subject} would delete that.
+   */
+  private void requireAllNodes(String subject) {
+    if (!acceptsLoss && !unlistedNodeIds.isEmpty()) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          ("the storage nodes that answer lack files of table=%s for %s; start nodes=%s, or accept"
+                  + " that loss with cluster recover --allow-missing-nodes")
+              .formatted(copy.tableName(), subject, unlistedNodeIds));
+    }
   }
 
   /** Returns the manifests that can have been published after the copy, the latest first. */

@@ -16,7 +16,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.foldlake.server.api.RecoveryReport;
+import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,50 @@ class MissingNodeRecoveryScenarioTest {
               .hasMessageContaining("[added0, added1, added2]");
           scenario.sleepSeconds(20);
           assertThat(recoverTables(scenario, false)).hasSize(1);
+        });
+  }
+
+  /** The scenario ends by reading every retained snapshot and its changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesUpNoHistoryWhoseLastCopyIsOnAMissingNode(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(1);
+          String tableId = scenario.readState().tableId();
+          Map<SimulatedNode, String> changelogNames = new LinkedHashMap<>();
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.hashDurableObjects(tableId).keySet().stream()
+                .filter(name -> name.endsWith(".changelog"))
+                .findFirst()
+                .ifPresent(name -> changelogNames.put(node, name));
+          }
+          scenario.commitRows(put(0, "second"));
+          scenario.runTableTask(TableHandle::compactTable);
+          scenario.sleepSeconds(1);
+          SimulatedNode holder = List.copyOf(changelogNames.keySet()).getLast();
+          changelogNames.remove(holder);
+          changelogNames.forEach(SimulatedNode::removeCopy);
+          holder.crashNode(true, Duration.ofSeconds(40));
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+            scenario.sleepSeconds(30);
+          } else {
+            scenario.cluster.replaceCoordinators();
+            scenario.sleepSeconds(10);
+            assertThat(recoverTables(scenario, false).getFirst().error())
+                .contains("start nodes=[%s]".formatted(holder.getNodeId()));
+          }
+          scenario.sleepSeconds(40);
+          if (!isReverted) {
+            assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
+          }
+
+          assertThat(scenario.readState().changelogFloor()).isZero();
+          assertThat(scenario.readState().snapshotFloor()).isZero();
         });
   }
 
