@@ -3,6 +3,7 @@ package io.foldlake.table.manifest;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.PositionList;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,19 +19,29 @@ public record SnapshotSummary(
     long timestampMillis,
     List<ChangelogFile> changelogFiles,
     List<ObjectRef> addedObjects) {
+  /** Stands in the header of a block that is sent to another node, and is never stored. */
+  private static final ObjectRef MESSAGE_OBJECT =
+      new ObjectRef(ObjectRef.Kind.MANIFEST, 0, 0, 0, 0);
+
+  /** Encodes {@code files} as a manifest does, for a message. */
+  public static byte[] encodeChangelogFiles(List<ChangelogFile> files) {
+    var output = new MetadataOutput(MESSAGE_OBJECT);
+    writeChangelogFiles(output, files);
+    ByteBuffer block = output.finishBlock();
+    byte[] bytes = new byte[block.remaining()];
+    block.get(bytes);
+    return bytes;
+  }
+
+  public static List<ChangelogFile> decodeChangelogFiles(String tableId, byte[] block) {
+    return MetadataInput.openBlock(tableId, MESSAGE_OBJECT, ByteBuffer.wrap(block))
+        .readList(SnapshotSummary::readChangelogFile);
+  }
+
   void writeTo(MetadataOutput output) {
     output.writeVarint(snapshotId);
     output.writeVarint(timestampMillis);
-    output.writeList(
-        changelogFiles,
-        changelog -> {
-          output.writeObject(changelog.file());
-          writeBuckets(output, changelog.buckets());
-          output.writeVarint(changelog.changeCount());
-          output.writeList(
-              Stream.ofNullable(changelog.skippedRows()).toList(),
-              rows -> BucketCodec.writePositionList(output, rows));
-        });
+    writeChangelogFiles(output, changelogFiles);
     output.writeList(addedObjects, output::writeObject);
   }
 
@@ -40,6 +51,19 @@ public record SnapshotSummary(
         input.readVarint(),
         input.readList(SnapshotSummary::readChangelogFile),
         input.readList(MetadataInput::readObject));
+  }
+
+  private static void writeChangelogFiles(MetadataOutput output, List<ChangelogFile> files) {
+    output.writeList(
+        files,
+        changelog -> {
+          output.writeObject(changelog.file());
+          writeBuckets(output, changelog.buckets());
+          output.writeVarint(changelog.changeCount());
+          output.writeList(
+              Stream.ofNullable(changelog.skippedRows()).toList(),
+              rows -> BucketCodec.writePositionList(output, rows));
+        });
   }
 
   private static void writeBuckets(MetadataOutput output, BitSet buckets) {

@@ -7,6 +7,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.manifest.SnapshotSummary;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -79,7 +80,7 @@ final class SnapshotResolver {
         snapshotId - 1,
         () ->
             pushed != null
-                ? pushed.changelogFiles()
+                ? SnapshotSummary.decodeChangelogFiles(table.tableId(), pushed.encodedFiles())
                 : readThroughHead(head -> table.snapshotLog().getChangelogFiles(head, snapshotId)));
   }
 

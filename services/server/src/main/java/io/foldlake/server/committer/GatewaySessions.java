@@ -5,6 +5,7 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.server.protocol.SnapshotVersions;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.manifest.SnapshotSummary;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import java.nio.ByteBuffer;
@@ -74,7 +75,7 @@ final class GatewaySessions {
               snapshotId,
               snapshot.getTimestampMillis(),
               snapshot.getDefinition().history().snapshotId(),
-              files);
+              SnapshotSummary.encodeChangelogFiles(files));
       changesBySnapshotId.put(snapshotId, ByteBuffer.wrap(RecordCodec.encodeRecord(changes)));
     }
     changesBySnapshotId.remove(snapshotId - PUSHED_SNAPSHOT_COUNT);

@@ -7,7 +7,6 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableAudit;
-import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
@@ -268,12 +267,14 @@ public final class CommitterProtocol {
       boolean isClosed,
       long takenCommitCount) {}
 
-  /** What a gateway needs of a published snapshot to stream it without reading its manifest. */
+  /**
+   * What a gateway needs of a published snapshot to stream it without reading its manifest.
+   *
+   * @param encodedFiles the result of {@code SnapshotSummary.encodeChangelogFiles}. Every gateway
+   *     gets the files of every owner, so their size counts quadratically
+   */
   public record PublishedChanges(
-      long snapshotId,
-      long timestampMillis,
-      long definitionSnapshotId,
-      List<ChangelogFile> changelogFiles) {}
+      long snapshotId, long timestampMillis, long definitionSnapshotId, byte[] encodedFiles) {}
 
   /** Reports that an owner has a compaction to install. */
   public record CompactionNotice(String tableId, String ownerNodeId) {}
