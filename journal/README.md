@@ -10,6 +10,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [A model of overlapping rounds before their code](protocol-model.md)
 - [Overlapping rounds and pushed publication](overlapping-rounds.md)
 - [Many active tables](many-tables.md)
+- [The cost of a snapshot with up to 1,000 owners](many-owners.md)
 - [Runs of `dunmore` with parallel readers](dunmore-runs.md)
 - [The commit path beside 0.1.0](commit-path-comparison.md)
 - [Cheap messages](cheap-messages.md), [the compilation policy](compilation-policy.md) and [the first seconds](first-seconds.md)

@@ -90,3 +90,7 @@ The driver divided each batch by owner and sent the parts to the owners' gateway
 A Flight message and a read of the head replace each call to an owner, so the servers gain nothing; three quarters of a large batch's cost are the search and the rows.
 The client would have to wait for the slowest part, repeat the parts that read another snapshot, and merge them. So only a batch whose keys have one owner goes to that owner.
 Python sends its lookups to any gateway: it would need its own copy of the key encoding and hash.
+
+Single `get_row` calls went alternately to the owner and to the two other gateways of three local nodes, in 11 rounds of 500 verified lookups each. The cores were
+shared with tests and the nodes were still compiling, so only the differences count. In the last five rounds, the median at the owner was 4.4 to 5.6 ms and elsewhere
+4.8 to 6.3 ms, and the servers' CPU time was 2.9 to 4.0 ms against 3.2 to 4.3 ms. That gain of about a sixth applies only to keys of one owner, so the routing was not built.

@@ -56,7 +56,7 @@ final class Scenario {
    * keeps a bucket when the table gets two owners. {@code -DtableId} runs the others with another
    * id.
    */
-  private static final String TABLE_ID = System.getProperty("tableId", "54820cd25c4ca867");
+  static final String TABLE_ID = System.getProperty("tableId", "54820cd25c4ca867");
 
   private static final int MACHINE_COUNT = 4;
   private static final int LOOKUP_KEY_COUNT = 200;
@@ -196,11 +196,16 @@ final class Scenario {
 
   /** Returns the bucket of a key in a table with two. */
   static int getBucket(long key) {
-    TableDefinition definition = TABLE.createDefinition(2, Map.of());
+    return getBucket(key, 2);
+  }
+
+  static int getBucket(long key, int bucketCount) {
+    TableDefinition definition = TABLE.createDefinition(bucketCount, Map.of());
     RowBatchBuilder keys = new RowBatchBuilder(definition.schema().getKeyColumns());
     keys.addRow(key);
     return KeyHash.getBucket(
-        KeyColumn.encodeKeys(definition.schema(), keys.buildBatch()).computeHashes()[0], 2);
+        KeyColumn.encodeKeys(definition.schema(), keys.buildBatch()).computeHashes()[0],
+        bucketCount);
   }
 
   static void assertFailure(ErrorCode expectedCode, Runnable action) {
@@ -354,22 +359,26 @@ final class Scenario {
     for (long headSnapshotId = readState().headSnapshotId(); states.size() <= headSnapshotId; ) {
       Map<Long, String> state = new TreeMap<>(states.getLast());
       for (History.Change change : readSnapshotChanges(states.size())) {
-        if (change.kind() == ChangelogWriter.DELETE
-            || change.kind() == ChangelogWriter.UPDATE_BEFORE) {
-          assertThat(state.remove(change.key()))
-              .as("the folded value before %s", change)
-              .isEqualTo(change.value());
-        } else {
-          assertThat(state.put(change.key(), change.value()))
-              .as("the folded value before %s", change)
-              .isNull();
-        }
+        foldChange(state, change);
         changedKeys.add(change.key());
         changes.add(KIND_NAMES.get(change.kind()) + " " + change.key() + "=" + change.value());
       }
       states.add(state);
     }
     return changes;
+  }
+
+  /** Applies {@code change} to {@code state}, and checks its before-image. */
+  static void foldChange(Map<Long, String> state, History.Change change) {
+    if (change.kind() == ChangelogWriter.DELETE || change.kind() == ChangelogWriter.UPDATE_BEFORE) {
+      assertThat(state.remove(change.key()))
+          .as("the folded value before %s", change)
+          .isEqualTo(change.value());
+    } else {
+      assertThat(state.put(change.key(), change.value()))
+          .as("the folded value before %s", change)
+          .isNull();
+    }
   }
 
   /** Reads the head first, as a gateway does before it serves changes. */

@@ -38,6 +38,12 @@ final class SimulatedNetwork {
   private long addedDelayNanos;
   private final Map<String, Traffic> trafficByMethod = new HashMap<>();
   private RpcMethod<?, ?> duplicatedMethod;
+  private MessageListener listener = (_, _, _, _) -> {};
+
+  /** Observes each request and response between different nodes, when it is sent. */
+  interface MessageListener {
+    void recordMessage(String methodName, String from, String to, int sizeBytes);
+  }
 
   /** The calls of one method between different nodes. */
   static final class Traffic {
@@ -65,6 +71,10 @@ final class SimulatedNetwork {
 
   Traffic getTraffic(String methodName) {
     return trafficByMethod.computeIfAbsent(methodName, _ -> new Traffic());
+  }
+
+  void setMessageListener(MessageListener listener) {
+    this.listener = listener;
   }
 
   void blockLink(String from, String to) {
@@ -111,8 +121,10 @@ final class SimulatedNetwork {
 
   /** Charges both machines, and runs {@code delivery} as an event. */
   private void sendMessage(
-      String from, String to, WorkClass workClass, int payloadBytes, Runnable delivery) {
+      String from, String to, RpcMethod<?, ?> method, int payloadBytes, Runnable delivery) {
+    WorkClass workClass = method.workClass();
     int sizeBytes = HEADER_BYTES + payloadBytes;
+    listener.recordMessage(method.name(), from, to, sizeBytes);
     Runnable arrival =
         () -> {
           Endpoint receiver = endpoints.get(to);
@@ -201,7 +213,7 @@ final class SimulatedNetwork {
           sendMessage(
               address,
               target,
-              method.workClass(),
+              method,
               message.length,
               () -> deliverRequest(target, method, message, result));
         }
@@ -217,7 +229,7 @@ final class SimulatedNetwork {
               sendMessage(
                   target,
                   address,
-                  method.workClass(),
+                  method,
                   0,
                   () ->
                       process.runLater(
@@ -249,7 +261,7 @@ final class SimulatedNetwork {
                       sendMessage(
                           target,
                           address,
-                          method.workClass(),
+                          method,
                           replyBytes,
                           () ->
                               process.runLater(

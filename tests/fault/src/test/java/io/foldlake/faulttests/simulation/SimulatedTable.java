@@ -219,8 +219,12 @@ final class SimulatedTable {
   }
 
   List<History.Change> readChanges(TableHandle table, long snapshotId) {
+    return readChanges(table, snapshotId, table.getChangelogFiles(snapshotId));
+  }
+
+  List<History.Change> readChanges(TableHandle table, long snapshotId, List<ChangelogFile> files) {
     List<History.Change> changes = new ArrayList<>();
-    for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
+    for (ChangelogFile file : files) {
       TableSchema schema = table.getDefinition().revertColumnsTo(snapshotId).schema();
       for (ChangelogBatch batch : readBatches(table, snapshotId, schema, file)) {
         List<List<Object>> rows = extras.checkRows(schema, batch.decodeRows(schema.columns()));
