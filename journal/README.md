@@ -158,6 +158,8 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [How the benchmark generates, times and verifies](benchmark-method.md)
 - [The roofline of the cluster](roofline.md)
 - [The baseline commit](baseline.md)
+- [The runs behind the figures of 0.2.0 on one machine](release-figures.md)
+- [Fluss under the `host` profile](fluss-host.md)
 - [Earlier runs of the `peer` profile](peer-profile.md)
 - [Short runs of the `host` profile](host-profile.md)
 - [What the fixes since d310476 cost in speed](cost-of-fixes.md)
