@@ -21,8 +21,6 @@ final class ImplicitCasts {
   private static final Pattern ROUNDING_TYPE =
       Pattern.compile("\\w*INT|U?INTEGER|BIGNUM|DECIMAL.*|FLOAT|DOUBLE|DATE|TIME.*");
 
-  private static final int MAX_DECIMAL_WIDTH = 38;
-
   private ImplicitCasts() {}
 
   /** Returns whether {@code node} casts a string that is no constant to a number, date or time. */
@@ -48,7 +46,8 @@ final class ImplicitCasts {
 
   /**
    * Returns whether {@code node} can round a decimal. Where the common type of two decimals needs
-   * over 38 digits, as beside any sum, DuckDB drops fractional ones.
+   * over 38 digits, as beside any sum, DuckDB drops fractional ones. It also casts a recursive term
+   * to the type of the first one, and the default of {@code lag} to that of its column.
    */
   static boolean isDecimalRounding(JsonNode node) {
     return isStrictCast(node)
@@ -71,8 +70,7 @@ final class ImplicitCasts {
   }
 
   private static boolean reducesScale(JsonNode source, JsonNode target) {
-    return target.at("/type_info/width").asInt() == MAX_DECIMAL_WIDTH
-        && getScale(source) > getScale(target);
+    return target.path("id").asText().equals("DECIMAL") && getScale(source) > getScale(target);
   }
 
   private static int getScale(JsonNode type) {

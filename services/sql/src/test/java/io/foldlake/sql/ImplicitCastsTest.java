@@ -114,6 +114,18 @@ class ImplicitCastsTest {
         .containsExactly(expectedValue);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT lag(x, 1, 1.005) OVER () FROM (SELECT 1::DECIMAL(12,%d) AS x)",
+        "WITH RECURSIVE r(n, x) AS (SELECT 0, 1::DECIMAL(12,%d) UNION ALL"
+            + " SELECT n + 1, 1.005 FROM r WHERE n = 0) SELECT x FROM r WHERE n = 1"
+      })
+  void refusesToRoundADecimalToTheTypeOfAColumn(String template) {
+    engine.assertRefused(template.formatted(2), "which rounds it");
+    assertThat(engine.readValues(template.formatted(3))).containsExactly("1.005");
+  }
+
   private static String joinTerms(int termCount, String separator, String template) {
     return IntStream.range(0, termCount)
         .mapToObj(template::formatted)
