@@ -110,3 +110,20 @@ so its four cores were saturated. I first suspected its collector and the server
 
 Does the full `dunmore` hold for its whole hour, with a reader 30 minutes behind and a machine destroyed? And what does a quarter of `peak` reach? Only the 60 and the 50 servers that the targets name can answer that.
 `dunmore` gets 16 drivers instead of 12, since one saturated driver sets the delivery figures of a whole run.
+
+## A quarter of `peak`
+
+ae3900c7 on 50 servers and 16 drivers, for its 900 s after a new load of 579 s, without a lost machine. [scale.md](../docs/scale.md#a-quarter-of-peak) has its figures.
+It is **not verified**, because 12 scans timed out. No other check failed: the digests of all 41 readers and of the side tables, 47,222 sampled writes and 13,975 lookups were right.
+
+| Seconds of traffic | 0 to 120 | to 480 | to 960 |
+|---|---|---|---|
+| Changes a second | 142,000 | 314,000 | 477,000 |
+
+- The first 80 s published 9 snapshots. Applies took up to 10 s on one owner and once 31 s on another. In the third minute the JIT compiler still had 14.5% of the CPU time.
+- Rounds then took 1.5 to 5 s, most of it an apply and the wait behind the previous one. The median machine was 55% busy, while ten lost over a quarter of their CPU time to their hosts.
+- No owner was excluded, since many were late at once. Hardly a bucket moved. My guess is the balancer's rule that ignores rounds with over 4 MiB for one owner, which is every round under overload.
+- Lookups and scans took 9.6 of 35.7 cores. A batch of 1,000 keys calls every owner for about 20 keys; [analyst-cpu.md](analyst-cpu.md) has that cost.
+- A scan gets what the other classes leave, which on a saturated owner is next to nothing.
+
+The full size has the same load for each node and four times the owners, so it was not run. Next, in this order: let the balancer count large rounds, combine batches of keys for each owner, and give scans a least share.
