@@ -42,3 +42,6 @@ The check, its workload and its limits are unchanged. Its exception for chunks o
 - The failing runs end before those checks.
 - The attempts of the unacknowledged commit in 4101942 were not traced individually.
 - The failure rate was not compared with that of 0.1.0, and the backlog was not reproduced on processes with default settings.
+
+Of 7,300 new seeds on 19e7bda1, ae3900c7 and 145b3242, eight failed: these five, the one of [a recovery](history-given-up-without-all-nodes.md), and 4401104 and 4402083 on 145b3242.
+The last two have the same symptom, and were not analysed. The log of 4402083 shows large commits and snapshots up to its end.
