@@ -127,3 +127,17 @@ It is **not verified**, because 12 scans timed out. No other check failed: the d
 - A scan gets what the other classes leave, which on a saturated owner is next to nothing.
 
 The full size has the same load for each node and four times the owners, so it was not run. Next, in this order: let the balancer count large rounds, combine batches of keys for each owner, and give scans a least share.
+
+## The full hour
+
+7a6da39c on 60 servers and 16 drivers, verified: 1.55 billion changes, and a machine destroyed at second 2,810. [scale.md](../docs/scale.md#dunmore) has its figures.
+It lacks the later changes to health checks and pushed references, and has the several unflushed files that were reverted. All clusters of the third to sixth question took 435 core-hours.
+
+- The load left one run a bucket, and nothing to rewrite. Of 1,144 bytes a change, 704 are commits and small merges, 322 large merges and the repair, and 120 row files.
+- The hosts were busy. In one sample, eight servers lost 30 to 50% of their CPU time and five drivers 30 to 58%, and three servers' disks took 8 to 9 ms a read. The quarter of `peak` ran in the same pool during minutes 14 to 50, and may have shared hosts.
+- 1,618 prepares were hedged and 182 hedges won. Five owners were excluded as slow, 17 times in all.
+- Two of them came back four and five times, and were slow again. Each return and exclusion moves buckets of 800 MB to nodes that are partly cold. Minutes 5 and 23, the worst after the first, have such an exclusion. A longer first exclusion for large buckets is the next thing to try.
+- After the loss, one successor's applies took 1 to 2 s for 20 s. I did not check whether it had its standby copies; many nodes' row-file volumes were full.
+- Delivery p99 was 13.8 s where commit p99 was 3.5 s, so readers add to the stalls. That part is not explained.
+
+The CPU cost without analysts, 24,776 changes per CPU-second, is no better than 0.1.0's 25,801 with whole-table readers. The gains of `rehearsal` are lost at this size to subtasks, TLS, rows on disk and the price of a system call on these machines; I have not separated those.
