@@ -121,7 +121,7 @@ It is **not verified**, because 12 scans timed out. No other check failed: the d
 | Changes a second | 142,000 | 314,000 | 477,000 |
 
 - The first 80 s published 9 snapshots. Applies took up to 10 s on one owner and once 31 s on another. In the third minute the JIT compiler still had 14.5% of the CPU time.
-- Rounds then took 1.5 to 5 s, most of it an apply and the wait behind the previous one. The median machine was 55% busy, while ten lost over a quarter of their CPU time to their hosts.
+- Rounds then took 1.5 to 5 s, most of it an apply and the wait behind the previous one. The median machine was 55% busy, while eight lost over a quarter of their CPU time to their hosts.
 - No owner was excluded, since many were late at once. Hardly a bucket moved. My guess is the balancer's rule that ignores rounds with over 4 MiB for one owner, which is every round under overload.
 - Lookups and scans took 9.6 of 35.7 cores. A batch of 1,000 keys calls every owner for about 20 keys; [analyst-cpu.md](analyst-cpu.md) has that cost.
 - A scan gets what the other classes leave, which on a saturated owner is next to nothing.
@@ -131,10 +131,10 @@ The full size has the same load for each node and four times the owners, so it w
 ## The full hour
 
 7a6da39c on 60 servers and 16 drivers, verified: 1.55 billion changes, and a machine destroyed at second 2,810. [scale.md](../docs/scale.md#dunmore) has its figures.
-It lacks the later changes to health checks and pushed references, and has the several unflushed files that were reverted. All clusters of the third to sixth question took 435 core-hours.
+It lacks the later changes to health checks and pushed references, and has the several unflushed files that were reverted. All clusters of the third to sixth question took 436 core-hours.
 
-- The load left one run a bucket, and nothing to rewrite. Of 1,144 bytes a change, 704 are commits and small merges, 322 large merges and the repair, and 120 row files.
-- The hosts were busy. In one sample, eight servers lost 30 to 50% of their CPU time and five drivers 30 to 58%, and three servers' disks took 8 to 9 ms a read. The quarter of `peak` ran in the same pool during minutes 14 to 50, and may have shared hosts.
+- The load left one run a bucket, and nothing to rewrite. Of 1,144 bytes a change, 703 are commits and small merges, 321 large merges and the repair, and 120 row files.
+- The hosts were busy. In one sample, seven servers lost 30 to 50% of their CPU time and five drivers 30 to 58%, and three servers' disks took 8 to 9 ms a read. The quarter of `peak` ran in the same pool during minutes 14 to 50, and may have shared hosts.
 - 1,618 prepares were hedged and 182 hedges won. Five owners were excluded as slow, 17 times in all.
 - Two of them came back four and five times, and were slow again. Each return and exclusion moves buckets of 800 MB to nodes that are partly cold. Minutes 5 and 23, the worst after the first, have such an exclusion. A longer first exclusion for large buckets is the next thing to try.
 - After the loss, one successor's applies took 1 to 2 s for 20 s. I did not check whether it had its standby copies; many nodes' row-file volumes were full.
