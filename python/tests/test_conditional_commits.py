@@ -49,6 +49,25 @@ def test_stream_continues_after_a_conflict(cluster, table):
     assert table.get_rows([1, 2])["value"].to_pylist() == ["0", "3"]
 
 
+def test_conflict_does_not_end_a_stream_with_more_commits_in_flight_than_the_gateway_admits(cluster, table):
+    table.upsert_rows({"id": [0], "value": ["first"]})
+    commit_count = 200
+    with flight.connect(cluster.get_node(0)["endpoint"]) as connection:
+        for writer_index in range(10):
+            command = table.encode_request(op="commit_stream", writer_id=f"stream-{writer_index}", sequence=1)
+            writer, reader = connection.do_put(flight.FlightDescriptor.for_command(command), table.schema)
+            with writer:
+                for key in range(commit_count):
+                    metadata = {"commit": True, **({} if key % 10 else {"base_snapshot_id": 0})}
+                    batch = pa.record_batch([[key if key % 10 else 0], ["later"]], table.schema)
+                    writer.write_with_metadata(batch, json.dumps(metadata).encode())
+                replies = [json.loads(reader.read().to_pybytes()) for _ in range(commit_count)]
+
+            assert [(reply["sequence"], "error" in reply) for reply in replies] == [
+                (key + 1, key % 10 == 0) for key in range(commit_count)
+            ]
+
+
 def test_counters_neither_lose_nor_repeat_an_increment_when_the_committer_is_killed(cluster, table):
     keys = [0, 1, 2]
     table.upsert_rows([{"id": key, "value": "0"} for key in keys])

@@ -361,7 +361,8 @@ public final class CommitReceiver implements CallListener {
   private void awaitFreeSlot() {
     CompletableFuture<CommitResult> oldest = findBlockingCommit();
     if (oldest != null) {
-      Futures.join(oldest);
+      // Its outcome, which can be a conflict, belongs to its own reply.
+      oldest.handle((_, _) -> true).join();
       sendReplies();
     }
   }
