@@ -42,7 +42,7 @@ def test_writers_and_streams_follow_columns_by_field_id(
 
 
 @pytest.mark.parametrize(("merge_rule", "expected_note"), [("last_write", None), ("partial_update", "kept")])
-def test_omitted_added_column_does_not_depend_on_the_age_of_the_writer(
+def test_only_a_writer_that_knows_an_added_column_can_clear_it(
     client: foldlake.Client, merge_rule: str, expected_note: str | None
 ) -> None:
     rows = {"id": [1, 2], "value": ["a", "a"]}
@@ -54,8 +54,9 @@ def test_omitted_added_column_does_not_depend_on_the_age_of_the_writer(
     earlier.upsert_rows({"id": [1], "value": ["b"]})
     later.upsert_rows({"id": [2], "value": ["b"]})
 
-    assert later.get_rows([1, 2]).select(["value", "note"]).to_pylist() == 2 * [
-        {"value": "b", "note": expected_note}
+    assert later.get_rows([1, 2]).select(["value", "note"]).to_pylist() == [
+        {"value": "b", "note": "kept"},
+        {"value": "b", "note": expected_note},
     ]
 
 

@@ -22,7 +22,6 @@ import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
-import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
@@ -39,6 +38,7 @@ import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
 import io.foldlake.table.prepare.LastWriteEarlyChunk;
 import io.foldlake.table.prepare.MergedEarlyChunk;
+import io.foldlake.table.prepare.RowMerger;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
@@ -228,16 +228,12 @@ public final class TableEngine {
   public EarlyChunk prepareEarlyChunk(PrepareBase base, List<CommitRows> rows) {
     TableDefinition definition = internDefinition(base.definition());
     SortedChanges incoming = sortChanges(definition, rows);
-    return definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE
-        ? LastWriteEarlyChunk.prepareChunk(
-            sliceStore, definition, base.buckets(), base.epoch(), incoming)
-        : MergedEarlyChunk.prepareChunk(
-            sliceStore,
-            definition,
-            base.buckets(),
-            base.epoch(),
-            incoming,
-            rows.getFirst().writeModes().getOrDefault(0, WriteMode.DEFAULT));
+    WriteMode mode = rows.getFirst().writeModes().getOrDefault(0, WriteMode.DEFAULT);
+    return RowMerger.isRequired(definition.options().merge(), List.of(mode))
+        ? MergedEarlyChunk.prepareChunk(
+            sliceStore, definition, base.buckets(), base.epoch(), incoming, mode)
+        : LastWriteEarlyChunk.prepareChunk(
+            sliceStore, definition, base.buckets(), base.epoch(), incoming);
   }
 
   /**

@@ -1,14 +1,19 @@
 package io.foldlake.table.metadata;
 
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.TableSchema;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How the table's merge rule treats all rows of one commit.
  *
  * @param isVerbatim whether the rows replace the stored ones whatever the rule, as in a restore
- * @param fieldIds for a partial update, the ascending field ids of the columns that the commit
- *     sets, in which the others are null; null if it sets all columns
+ * @param fieldIds the ascending field ids of the columns that the commit sets, in whose rows the
+ *     others are null; null if it sets all columns
  * @param isRetracting whether the deletes are retractions, which undo only what an upsert of the
  *     commit would write
  * @param hasVersionOnlyDeletes whether repeated deletes of a key in a verbatim commit only set the
@@ -35,7 +40,32 @@ public record WriteMode(
     return new WriteMode(isVerbatim, fieldIds, true);
   }
 
+  /**
+   * Returns the mode of rows that were converted from {@code received} to {@code converted}. They
+   * do not set the columns that were added in between.
+   */
+  public WriteMode omitAddedColumns(TableSchema received, TableSchema converted) {
+    if (isVerbatim || fieldIds != null || received.equals(converted)) {
+      return this;
+    }
+    Set<Integer> receivedIds =
+        received.columns().stream().map(ColumnDefinition::fieldId).collect(Collectors.toSet());
+    List<Integer> setIds =
+        converted.columns().stream()
+            .map(ColumnDefinition::fieldId)
+            .filter(receivedIds::contains)
+            .sorted()
+            .toList();
+    return setIds.size() == converted.columns().size()
+        ? this
+        : new WriteMode(false, setIds, isRetracting);
+  }
+
+  public boolean omitsColumns() {
+    return fieldIds != null;
+  }
+
   public boolean setsColumn(int fieldId) {
-    return fieldIds == null || fieldIds.contains(fieldId);
+    return fieldIds == null || Collections.binarySearch(fieldIds, fieldId) >= 0;
   }
 }

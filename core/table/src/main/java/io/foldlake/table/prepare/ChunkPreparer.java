@@ -7,7 +7,6 @@ import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
-import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
@@ -93,9 +92,9 @@ public final class ChunkPreparer {
    */
   public ChunkOutput prepareChunk(long snapshotId, Map<Integer, WriteMode> writeModes) {
     List<ChangelogFile> changelogFiles =
-        definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE
-            ? replaceRows(snapshotId)
-            : mergeRows(snapshotId, writeModes, isResident(estimateMergedBytes()));
+        RowMerger.isRequired(definition.options().merge(), writeModes.values())
+            ? mergeRows(snapshotId, writeModes, isResident(estimateMergedBytes()))
+            : replaceRows(snapshotId);
     return new ChunkOutput(
         runWriter.finishRuns().stream()
             .map(rows ->
@@ -232,7 +231,7 @@ public final class ChunkPreparer {
     boolean hasOnlyPlainDeletes =
         incoming.rows().deletes().cardinality() == incoming.rows().rows().rowCount()
             && writeModes.values().stream().noneMatch(WriteMode::isRetracting);
-    if (definition.options().merge().allowsOmittedColumns() && !hasOnlyPlainDeletes) {
+    if (merger.copiesValues() && !hasOnlyPlainDeletes) {
       changelog.expectCopiedValues();
     }
     changelog.resolveKeys(

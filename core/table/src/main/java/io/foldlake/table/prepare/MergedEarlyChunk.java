@@ -22,8 +22,8 @@ import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * An early chunk under a merge rule other than last write, whose new rows depend on the table. Each
- * base adds a run with the stale keys merged again, which supersedes their rows in the earlier
+ * An early chunk whose new rows depend on the table, through its merge rule or omitted columns.
+ * Each base adds a run with the stale keys merged again, which supersedes their rows in the earlier
  * runs. The incoming rows are in files that no snapshot names.
  */
 public final class MergedEarlyChunk implements EarlyChunk {

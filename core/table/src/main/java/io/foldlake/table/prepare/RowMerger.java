@@ -15,6 +15,7 @@ import io.foldlake.table.read.Tombstones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a merge rule other than last write: it turns the incoming rows of each key and commit
+ * Merges rows that depend on the stored ones: it turns the incoming rows of each key and commit
  * into at most one delete or complete row, which then replaces the old row as a last write does.
  */
 public final class RowMerger {
@@ -81,6 +82,18 @@ public final class RowMerger {
     });
   }
 
+  /** Returns whether a row of one of {@code writeModes} can depend on the stored row of its key. */
+  public static boolean isRequired(MergeOptions options, Collection<WriteMode> writeModes) {
+    return options.rule() != MergeOptions.Rule.LAST_WRITE
+        || writeModes.stream().anyMatch(WriteMode::omitsColumns);
+  }
+
+  /** Returns whether an output can take values from the row that it updates. */
+  boolean copiesValues() {
+    return options.allowsOmittedColumns()
+        || Arrays.stream(omittingCommits).anyMatch(commits -> !commits.isEmpty());
+  }
+
   /**
    * Reduces consecutive rows of one commit, which is not verbatim, to at most a delete and then an
    * upsert for each key, with the same effect on any table. Throws INVALID_ARGUMENT if their own
@@ -111,7 +124,7 @@ public final class RowMerger {
   ChangeResolver.@Nullable Writes mergeRows(FetchedRows oldRows, long maxCopiedBytes) {
     MergePlan plan = planOutputs(oldRows, false);
     List<ColumnSelection> selections = selectValues(plan);
-    if (options.allowsOmittedColumns() && !checkSizes(plan, selections, maxCopiedBytes)) {
+    if (copiesValues() && !checkSizes(plan, selections, maxCopiedBytes)) {
       return null;
     }
     ChangeBatch rows = buildRows(plan, selections);
@@ -168,7 +181,12 @@ public final class RowMerger {
             versions != null
                 ? versions[row] < version || (versions[row] == version && hasTombstone)
                 : isLive && !isDelete && options.rule() == MergeOptions.Rule.FIRST_ROW;
-        if ((isIgnored && !isVerbatim) || keepsLiveRow) {
+        // Spill files keep only the last row of a key under last write, so no other may count.
+        boolean isReplaced =
+            options.rule() == MergeOptions.Rule.LAST_WRITE
+                && row + 1 < endRow
+                && commitIndexes[row + 1] == commitIndex;
+        if ((isIgnored && !isVerbatim) || keepsLiveRow || isReplaced) {
           continue;
         }
         if (isDelete && isRetracting) {
@@ -201,7 +219,9 @@ public final class RowMerger {
         }
       }
       if (deleteRow >= 0 && firstRow < 0 && isRetracting && !keepsDeletes) {
-        isLive = retractions.keepsRow(plan, commitIndex, baseSource, baseRow);
+        isLive =
+            options.rule() == MergeOptions.Rule.PARTIAL_UPDATE
+                && retractions.keepsRow(plan, commitIndex, baseSource, baseRow);
         hasTombstone = false;
         if (isLive) {
           plan.addRetractedValues(deleteRow, baseSource, baseRow);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,10 @@ public final class StagedCommit {
     restoreSummary = summary;
   }
 
-  WriteMode getWriteMode() {
-    return writeMode;
+  /** Returns the mode of the rows in {@code fetchedSchema}, or as staged if that is null. */
+  WriteMode getWriteMode(@Nullable TableSchema fetchedSchema) {
+    return writeMode.omitAddedColumns(
+        receivedSchema, Objects.requireNonNullElse(fetchedSchema, definition.schema()));
   }
 
   long getSizeBytes() {

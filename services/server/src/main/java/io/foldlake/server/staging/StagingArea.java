@@ -132,8 +132,11 @@ public final class StagingArea {
       if (commit == null
           || !selectCommitRows(stageId, commit, ranges[index], selection, request.bucketCount())) {
         lostStageIds.add(stageId);
-      } else if (!commit.getWriteMode().equals(WriteMode.DEFAULT)) {
-        writeModes.put(index, commit.getWriteMode());
+      } else {
+        WriteMode mode = commit.getWriteMode(request.schema());
+        if (!mode.equals(WriteMode.DEFAULT)) {
+          writeModes.put(index, mode);
+        }
       }
       rowCounts[index] = selection.getRowCount() - previousRowCount;
     }

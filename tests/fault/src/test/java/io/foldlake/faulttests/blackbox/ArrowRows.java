@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -40,8 +41,11 @@ final class ArrowRows {
   private final VectorSchemaRoot batch;
   private final boolean isProjected;
   private final List<FieldVector> extraVectors;
+  private final Consumer<Event.InheritedValue> inheritedValues;
 
-  ArrowRows(VectorSchemaRoot batch, boolean isProjected) {
+  ArrowRows(
+      VectorSchemaRoot batch, boolean isProjected, Consumer<Event.InheritedValue> inheritedValues) {
+    this.inheritedValues = inheritedValues;
     this.batch = batch;
     this.isProjected = isProjected;
     extraVectors =
@@ -85,7 +89,10 @@ final class ArrowRows {
       Float4Vector extra = new Float4Vector(field.getName(), allocator);
       for (int row = 0; row < rows.getRowCount(); row++) {
         if (!versions.isNull(row)) {
-          extra.setSafe(row, SchemaClient.computeValue(field.getName(), versions.get(row)));
+          extra.setSafe(
+              row,
+              SchemaClient.computeValue(
+                  SchemaClient.getColumnNumber(field.getName()), versions.get(row)));
         }
       }
       extra.setValueCount(rows.getRowCount());
@@ -118,12 +125,13 @@ final class ArrowRows {
             || (getLong("amount", row) == Traffic.getAmount(version)
                 && Objects.equals(getText("payload", row), Traffic.getPayload(version)));
     for (FieldVector extra : extraVectors) {
-      isIntact &=
-          SchemaClient.hasValue(extra.getName(), version)
-              ? !extra.isNull(row)
-                  && ((FloatingPointVector) extra).getValueAsDouble(row)
-                      == SchemaClient.computeValue(extra.getName(), version)
-              : extra.isNull(row);
+      int columnNumber = SchemaClient.getColumnNumber(extra.getName());
+      Double value = extra.isNull(row) ? null : ((FloatingPointVector) extra).getValueAsDouble(row);
+      if (columnNumber == SchemaClient.getWrittenColumnNumber(version)) {
+        isIntact &= value != null && value == SchemaClient.computeValue(columnNumber, version);
+      } else {
+        inheritedValues.accept(new Event.InheritedValue(version, columnNumber, value));
+      }
     }
     long rowId =
         Traffic.identifyRow(

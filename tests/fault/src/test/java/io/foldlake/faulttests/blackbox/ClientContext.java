@@ -25,6 +25,7 @@ final class ClientContext {
   final WorkloadOptions options;
   final Traffic traffic;
   final History history;
+  final InheritedValueRecorder inheritedValues;
   final Table table;
   final BufferAllocator allocator = new RootAllocator();
 
@@ -40,6 +41,7 @@ final class ClientContext {
     this.options = options;
     this.traffic = options.createTraffic();
     this.history = history;
+    this.inheritedValues = new InheritedValueRecorder(history);
     this.table = table;
     this.latestTable = table;
     this.startMicros = history.getTimeMicros();

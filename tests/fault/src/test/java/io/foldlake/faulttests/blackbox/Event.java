@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.blackbox;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,15 @@ sealed interface Event {
 
   /** The name of the last column in a scan of all columns. */
   record SchemaScanned(long snapshotId, String lastColumn) implements Event {}
+
+  /** The value of the row of {@code version} in an added column that its commit lacks. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record InheritedValue(long version, int columnNumber, @Nullable Double value) {}
+
+  /** An attempt of a commit omitted the last added column of its writer's schema, or 0 for none. */
+  record ColumnOmitted(long commitId, int columnNumber) implements Event {}
+
+  record InheritedValuesRead(List<InheritedValue> values) implements Event {}
 
   /** A commit in {@code snapshotId} wrote the keys that differ between the target and the base. */
   record Restored(long endMicros, long snapshotId, long targetSnapshotId, long baseSnapshotId)

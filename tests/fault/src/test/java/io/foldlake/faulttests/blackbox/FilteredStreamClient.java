@@ -55,8 +55,8 @@ final class FilteredStreamClient {
     }
   }
 
-  private static Digest foldBatch(Digest initial, ChangelogBatch batch) {
-    ArrowRows rows = new ArrowRows(batch.rows(), false);
+  private Digest foldBatch(Digest initial, ChangelogBatch batch) {
+    ArrowRows rows = new ArrowRows(batch.rows(), false, context.inheritedValues::recordValue);
     Digest digest = initial;
     for (int row = 0; row < batch.rows().getRowCount(); row++) {
       Digest image = Digest.EMPTY.addRow(rows.getLong("id", row), rows.getVersion(row));

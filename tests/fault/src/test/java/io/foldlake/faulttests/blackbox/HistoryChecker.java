@@ -299,6 +299,8 @@ final class HistoryChecker {
         selectEvents(Event.Observation.class).stream()
             .collect(Collectors.groupingBy(Event.Observation::snapshotId));
     TableModel model = new TableModel(start.traffic());
+    var inheritance = new InheritanceModel(selectEvents(Event.ColumnOmitted.class));
+    model.setUpdateListener(inheritance);
     long lastSnapshotId = getLastDeliveredSnapshotId();
     for (long snapshotId = 0; snapshotId <= lastSnapshotId; snapshotId++) {
       Digest changes =
@@ -339,6 +341,19 @@ final class HistoryChecker {
             }
           }
           default -> {}
+        }
+      }
+    }
+    checkInheritedValues(inheritance, lastSnapshotId);
+  }
+
+  /** The other checks cover a row whose commit has no position. */
+  private void checkInheritedValues(InheritanceModel model, long lastSnapshotId) {
+    for (Event.InheritedValuesRead read : selectEvents(Event.InheritedValuesRead.class)) {
+      for (Event.InheritedValue value : read.values()) {
+        Position position = positionByCommitId.get(Traffic.getCommitId(value.version()));
+        if (position != null && position.snapshotId <= lastSnapshotId) {
+          checkRule(model.isExpected(value), Kind.WRONG_INHERITED_VALUE, value::toString);
         }
       }
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -108,7 +109,7 @@ class HistoryCheckerTest {
             ArrowRows.encodeCommit(
                 new Traffic.Commit(new int[] {1, 2}, new long[] {7, 8}, new long[2]), allocator)) {
       ArrowRows.setText(batch, "payload", 1, "other");
-      ArrowRows rows = new ArrowRows(batch, false);
+      ArrowRows rows = new ArrowRows(batch, false, _ -> {});
       assertThat(List.of(rows.getVersion(0), rows.getVersion(1))).containsExactly(7L, -8L);
     }
   }
@@ -132,9 +133,52 @@ class HistoryCheckerTest {
                 allocator)) {
       batch.getVector(extra.getName()).setNull(1);
       batch.getVector(extra.getName()).setNull(3);
-      assertThat(Stream.of(0, 1, 2, 3).map(new ArrowRows(batch, false)::getVersion))
-          .containsExactly(written, -written, -unwritten, unwritten);
+      List<Event.InheritedValue> inherited = new ArrayList<>();
+      assertThat(Stream.of(0, 1, 2, 3).map(new ArrowRows(batch, false, inherited::add)::getVersion))
+          .containsExactly(written, -written, unwritten, unwritten);
+      assertThat(inherited)
+          .containsExactly(
+              new Event.InheritedValue(
+                  unwritten, 3, (double) SchemaClient.computeValue(3, unwritten)),
+              new Event.InheritedValue(unwritten, 3, null));
     }
+  }
+
+  @Test
+  void detectsErasedAndInventedInheritedValues() throws IOException {
+    long first = Traffic.createCommitId(RAW_WRITER_INDEX, 1);
+    long second = Traffic.createCommitId(RAW_WRITER_INDEX, 3 << 20 | 2);
+    long third = Traffic.createCommitId(RAW_WRITER_INDEX, 3);
+    // The last row of each commit updates the key of its writer.
+    long[] versions =
+        LongStream.of(first, second, third)
+            .mapToObj(commitId -> TRAFFIC.generateCommit(commitId).versions())
+            .mapToLong(rows -> rows[rows.length - 1])
+            .toArray();
+    double written = SchemaClient.computeValue(3, versions[1]);
+    List<Event.InheritedValue> wrongValues =
+        List.of(
+            new Event.InheritedValue(versions[0], 3, written),
+            new Event.InheritedValue(versions[2], 3, null),
+            new Event.InheritedValue(versions[2], 3, written + 1e18),
+            new Event.InheritedValue(versions[2], 4, written));
+    Path file = directory.resolve("inherited.jsonl");
+    try (History history = new History(file)) {
+      history.recordEvent(new Event.Started(0, TRAFFIC, 32));
+      history.recordEvent(new Event.StreamOpened(FOLLOWER, 0, 0));
+      history.recordEvent(
+          new Event.Delivered(FOLLOWER, 1, 1, Digest.EMPTY, Map.of(0, first, 1, second, 2, third)));
+      var recorder = new InheritedValueRecorder(history);
+      recorder.recordValue(new Event.InheritedValue(versions[0], 3, null));
+      recorder.recordValue(new Event.InheritedValue(versions[2], 3, written));
+      wrongValues.forEach(recorder::recordValue);
+      recorder.flushValues();
+    }
+
+    assertThat(HistoryChecker.findViolations(History.readEvents(file), false))
+        .filteredOn(violation -> violation.kind() == Kind.WRONG_INHERITED_VALUE)
+        .extracting(Violation::description)
+        .containsExactlyElementsOf(wrongValues.stream().map(Object::toString).toList());
   }
 
   private List<Violation> recordAndCheckHistory() throws IOException {

@@ -95,7 +95,8 @@ final class RescalingJob {
         if (subtaskRandom.nextInt(MEAN_BATCH_COUNT_BEFORE_CRASH) == 0) {
           return;
         }
-        StreamClient.digestBatch(batch, isProjected, digester);
+        StreamClient.digestBatch(
+            batch, isProjected, digester, context.inheritedValues::recordValue);
         if (batch.isEndOfSnapshot()) {
           context.history.recordEvent(
               new Event.BucketsDelivered(

@@ -3,6 +3,7 @@ package io.foldlake.faulttests.blackbox;
 import io.foldlake.client.ClientOptions;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterDescription;
 import java.util.ArrayDeque;
@@ -77,14 +78,18 @@ final class RetryingWriter {
       long sequence =
           Math.max(0, acknowledgedSequence.get() - random.nextInt(MAX_REPLAY_COUNT + 1));
       long crashSequence = isCrashing ? sentSequence + 1 + random.nextInt(100) : Long.MAX_VALUE;
-      TableWriter writer =
-          client.openTable(context.table.getName()).openWriter(writerId, sequence + 1);
+      Table table = client.openTable(context.table.getName());
+      int columnNumber = SchemaClient.getLastColumnNumber(table.getSchema());
+      TableWriter writer = table.openWriter(writerId, sequence + 1);
       Deque<CompletableFuture<CommitResult>> inFlight = new ArrayDeque<>();
       while (!context.isStopping() || sequence < sentSequence) {
         if (sequence >= sentSequence) {
           pacer.awaitCommitTime();
         }
-        inFlight.add(submitCommit(writer, ++sequence));
+        sequence++;
+        context.history.recordEvent(
+            new Event.ColumnOmitted(Traffic.createCommitId(writerIndex, sequence), columnNumber));
+        inFlight.add(submitCommit(writer, sequence));
         if (sequence >= crashSequence) {
           ClientContext.sleepMillis(random.nextInt(20));
           return;

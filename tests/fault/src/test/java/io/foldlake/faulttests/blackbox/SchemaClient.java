@@ -11,8 +11,9 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
  * Takes one column after another through its life: added as a float, widened, renamed and dropped.
- * Its value follows from its number and the row's version. It is null unless the row's commit id
- * has that number in the high bits of its sequence.
+ * Its value follows from its number and the row's version. A commit writes it if its id has that
+ * number in the high bits of its sequence. A commit of an earlier schema inherits it from the
+ * updated row.
  */
 final class SchemaClient {
   static final String NAME = "alter";
@@ -31,24 +32,26 @@ final class SchemaClient {
   }
 
   /** A column is named by the prefix, one letter that a rename changes, and its number. */
-  private static int getColumnNumber(String column) {
+  static int getColumnNumber(String column) {
     return column.startsWith(PREFIX) ? Integer.parseInt(column.substring(PREFIX.length() + 1)) : 0;
   }
 
-  static float computeValue(String column, long version) {
-    return Traffic.mixBits(version + getColumnNumber(column)) / 3f;
+  static float computeValue(int columnNumber, long version) {
+    return Traffic.mixBits(version + columnNumber) / 3f;
   }
 
   /** Returns the sequence for a commit that writes every column of {@code schema}. */
   static long encodeSequence(long sequence, Schema schema) {
-    return sequence
-        | (long) getColumnNumber(schema.getFields().getLast().getName()) << COLUMN_NUMBER_SHIFT;
+    return sequence | (long) getLastColumnNumber(schema) << COLUMN_NUMBER_SHIFT;
   }
 
-  /** Returns whether the commit of {@code version} wrote the added {@code column}. */
-  static boolean hasValue(String column, long version) {
-    return Traffic.getSequence(Traffic.getCommitId(version)) >>> COLUMN_NUMBER_SHIFT
-        == getColumnNumber(column);
+  static int getLastColumnNumber(Schema schema) {
+    return getColumnNumber(schema.getFields().getLast().getName());
+  }
+
+  /** Returns the number of the added column that the commit of {@code version} wrote, or 0. */
+  static int getWrittenColumnNumber(long version) {
+    return Traffic.getSequence(Traffic.getCommitId(version)) >>> COLUMN_NUMBER_SHIFT;
   }
 
   /**

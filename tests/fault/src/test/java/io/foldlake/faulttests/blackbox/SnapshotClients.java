@@ -51,7 +51,7 @@ final class SnapshotClients {
                     : List.of());
     long startMicros = history.getTimeMicros();
     try (TableScanner scanner = context.table.openScanner(request)) {
-      Digest digest = digestRows(scanner, isProjected);
+      Digest digest = digestRows(scanner, isProjected, context.inheritedValues::recordValue);
       history.recordEvent(
           new Event.Scanned(
               startMicros,
@@ -68,10 +68,11 @@ final class SnapshotClients {
     }
   }
 
-  static Digest digestRows(TableScanner scanner, boolean isProjected) {
+  static Digest digestRows(
+      TableScanner scanner, boolean isProjected, Consumer<Event.InheritedValue> inheritedValues) {
     Digest digest = Digest.EMPTY;
     for (VectorSchemaRoot batch; (batch = scanner.readBatch()) != null; ) {
-      ArrowRows rows = new ArrowRows(batch, isProjected);
+      ArrowRows rows = new ArrowRows(batch, isProjected, inheritedValues);
       for (int row = 0; row < batch.getRowCount(); row++) {
         digest = digest.addRow(rows.getLong("id", row), rows.getVersion(row));
       }
@@ -109,7 +110,8 @@ final class SnapshotClients {
                 session.lookUpRows(
                     keys,
                     minSnapshotId == null ? null : context.table.createPosition(minSnapshotId))) {
-          ArrowRows rows = new ArrowRows(result.rows(), false);
+          ArrowRows rows =
+              new ArrowRows(result.rows(), false, context.inheritedValues::recordValue);
           Digest digest = Digest.EMPTY;
           for (int row = 0; row < result.rows().getRowCount(); row++) {
             digest =

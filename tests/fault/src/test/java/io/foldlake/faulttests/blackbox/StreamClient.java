@@ -10,6 +10,7 @@ import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Reads the changelog, or the buckets of one split, and records each whole snapshot. */
@@ -127,7 +128,7 @@ final class StreamClient {
       if (batch == null) {
         continue;
       }
-      digestBatch(batch, isProjected, digester);
+      digestBatch(batch, isProjected, digester, context.inheritedValues::recordValue);
       if (behavior == Behavior.CRASHING && !context.isStopping() && random.nextInt(100) == 0) {
         return;
       }
@@ -160,8 +161,12 @@ final class StreamClient {
     }
   }
 
-  static void digestBatch(ChangelogBatch batch, boolean isProjected, ChangeDigester digester) {
-    ArrowRows rows = new ArrowRows(batch.rows(), isProjected);
+  static void digestBatch(
+      ChangelogBatch batch,
+      boolean isProjected,
+      ChangeDigester digester,
+      Consumer<Event.InheritedValue> inheritedValues) {
+    ArrowRows rows = new ArrowRows(batch.rows(), isProjected, inheritedValues);
     for (int row = 0; row < batch.rows().getRowCount(); row++) {
       digester.addChange(
           requireNonNull(rows.getText("_kind", row)),

@@ -24,12 +24,22 @@ final class TableModel {
   private final long[] numberByKey;
 
   private ChangeDigester changes = new ChangeDigester();
+  private UpdateListener updateListener = (_, _) -> {};
+
+  /** Is told of the net effect of a commit on each key that has a row before and after it. */
+  interface UpdateListener {
+    void recordUpdate(long oldVersion, long newVersion);
+  }
 
   TableModel(Traffic traffic) {
     this.traffic = traffic;
     this.versionByKey = new long[traffic.keyCount()];
     this.numberByKey = new long[traffic.keyCount()];
     Arrays.fill(numberByKey, -1);
+  }
+
+  void setUpdateListener(UpdateListener listener) {
+    updateListener = listener;
   }
 
   TableModel copyModel() {
@@ -82,12 +92,19 @@ final class TableModel {
   private Map<Integer, Long> applyCommit(long commitId) {
     Traffic.Commit commit = traffic.generateCommit(commitId);
     Map<Integer, Long> oldRowIds = new HashMap<>();
+    Map<Integer, Long> oldVersions = new HashMap<>();
     for (int row = 0; row < commit.keys().length; row++) {
       if (!isIgnored(commit, row)) {
+        oldVersions.putIfAbsent(commit.keys()[row], versionByKey[commit.keys()[row]]);
         oldRowIds.putIfAbsent(commit.keys()[row], getRowId(commit.keys()[row]));
         applyRow(commit, row);
       }
     }
+    oldVersions.forEach((key, oldVersion) -> {
+      if (oldVersion != Traffic.ABSENT && versionByKey[key] != Traffic.ABSENT) {
+        updateListener.recordUpdate(oldVersion, versionByKey[key]);
+      }
+    });
     return oldRowIds;
   }
 

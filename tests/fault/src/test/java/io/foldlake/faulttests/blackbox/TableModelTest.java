@@ -158,7 +158,7 @@ class TableModelTest {
           table.openChangelogReader(
               ChangelogRequest.startAfter(snapshotId - 1).withEndSnapshotId(snapshotId))) {
         for (ChangelogBatch batch; (batch = reader.readBatch()) != null; ) {
-          StreamClient.digestBatch(batch, false, digester);
+          StreamClient.digestBatch(batch, false, digester, _ -> {});
         }
       }
       return digester.getDigest();
@@ -167,7 +167,7 @@ class TableModelTest {
     private Digest scanRows(long snapshotId) {
       try (TableScanner scanner =
           table.openScanner(ScanRequest.ALL_ROWS.withSnapshotId(snapshotId))) {
-        return SnapshotClients.digestRows(scanner, false);
+        return SnapshotClients.digestRows(scanner, false, _ -> {});
       }
     }
   }

@@ -27,6 +27,8 @@ record Violation(Kind kind, String description) {
     WRONG_SOURCE_POSITION,
     /** A scan has other columns than the last alteration before its snapshot. */
     WRONG_SCHEMA,
+    /** An added column that a commit lacks has another value than in the row that it updated. */
+    WRONG_INHERITED_VALUE,
     REVOKED_TOKEN_ACCEPTED,
     /** An error that no fault explains, or no recovery after the faults. */
     FAILURE

@@ -122,6 +122,7 @@ final class Workload implements AutoCloseable {
           Stream.concat(trafficThreads.stream(), streamThreads.stream()).toList();
       threads.forEach(Thread::interrupt);
       awaitThreads(threads);
+      context.inheritedValues.flushValues();
       client.close();
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);

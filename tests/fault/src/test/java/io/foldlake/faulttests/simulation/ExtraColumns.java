@@ -11,13 +11,16 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * The columns of a simulated table that the history does not model, and that alterations add and
- * drop. Their values follow from a row's {@code value} and the schema in which it was staged.
+ * drop. Their values follow from a row's {@code value} and the schema in which it was staged. A
+ * column that this schema lacks is inherited from the updated row.
  */
 final class ExtraColumns {
   static final List<ColumnType> TYPES =
@@ -29,6 +32,13 @@ final class ExtraColumns {
   private final int coreColumnCount;
   private final boolean replacesWholeRows;
   private final Map<Object, Integer> lastFieldIdsByValue = new HashMap<>();
+
+  private final Map<String, String> expectedPredecessors = new HashMap<>();
+
+  /** Null while only {@link #expectedPredecessors} can be inherited from. */
+  private Set<InheritedValue> inheritedValues;
+
+  private record InheritedValue(Object rowValue, ColumnDefinition column, Object actual) {}
 
   /** The core columns have the first field ids, and {@code value} is the last of them. */
   ExtraColumns(int coreColumnCount, boolean replacesWholeRows) {
@@ -62,17 +72,48 @@ final class ExtraColumns {
       Object value = coreRows.getLast().getLast();
       for (int index = 0; replacesWholeRows && index < row.size(); index++) {
         ColumnDefinition column = schema.columns().get(index);
-        if (isExtra(column)) {
-          assertThat(row.get(index))
-              .as("%s of the row with value=%s", column, value)
-              .isEqualTo(
-                  column.fieldId() <= lastFieldIdsByValue.get(value)
-                      ? computeValue(column, value)
-                      : null);
+        if (!isExtra(column)) {
+          continue;
+        }
+        if (inheritedValues != null && column.fieldId() > lastFieldIdsByValue.get(value)) {
+          inheritedValues.add(new InheritedValue(value, column, row.get(index)));
+        } else {
+          checkValue(column, value, row.get(index), expectedPredecessors);
         }
       }
     }
     return coreRows;
+  }
+
+  /** Declares that the row with {@code value} updates the one with {@code predecessor}. */
+  void expectUpdate(String value, String predecessor) {
+    expectedPredecessors.put(value, predecessor);
+  }
+
+  /** Leaves the columns that a row's schema lacks to {@link #checkInheritedValues}. */
+  void collectInheritedValues() {
+    inheritedValues = new LinkedHashSet<>();
+  }
+
+  /** {@code predecessors} maps the value of each update to that of the row that it updated. */
+  void checkInheritedValues(Map<String, String> predecessors) {
+    inheritedValues.forEach(
+        read -> checkValue(read.column(), read.rowValue(), read.actual(), predecessors));
+  }
+
+  long countInheritedValues() {
+    return inheritedValues.stream().filter(read -> read.actual() != null).count();
+  }
+
+  private void checkValue(
+      ColumnDefinition column, Object rowValue, Object actual, Map<String, String> predecessors) {
+    Object origin = rowValue;
+    while (origin != null && column.fieldId() > lastFieldIdsByValue.get(origin)) {
+      origin = predecessors.get((String) origin);
+    }
+    assertThat(actual)
+        .as("%s of the row with value=%s", column, rowValue)
+        .isEqualTo(origin == null ? null : computeValue(column, origin));
   }
 
   private static Object computeValue(ColumnDefinition column, Object value) {

@@ -1,9 +1,11 @@
 package io.foldlake.faulttests.simulation;
 
 import io.foldlake.table.metadata.MergeOptions.Rule;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -16,6 +18,7 @@ final class MergeModel {
 
   private final Rule rule;
   private final Map<Long, Long> deleteVersions = new TreeMap<>();
+  private final Map<String, String> predecessors = new TreeMap<>();
 
   MergeModel(Rule rule) {
     this.rule = rule;
@@ -56,6 +59,7 @@ final class MergeModel {
   /** Returns the new row of each key that a commit writes in {@code state}, or null for none. */
   Map<Long, String> applyOperations(List<History.Operation> operations, Map<Long, String> state) {
     Map<Long, String> newRows = new TreeMap<>();
+    Set<Long> removedKeys = new HashSet<>();
     for (History.Operation operation : operations) {
       long key = operation.key();
       String oldRow = (newRows.containsKey(key) ? newRows : state).get(key);
@@ -64,9 +68,22 @@ final class MergeModel {
         if (rule == Rule.VERSION && operation.value() == null) {
           deleteVersions.put(key, operation.number());
         }
+        if (rule != Rule.LAST_WRITE && operation.value() == null) {
+          removedKeys.add(key);
+        }
       }
     }
+    newRows.forEach((key, row) -> {
+      if (row != null && state.containsKey(key) && !removedKeys.contains(key)) {
+        predecessors.put(parseValue(row), parseValue(state.get(key)));
+      }
+    });
     return newRows;
+  }
+
+  /** Maps the value of each update so far to that of the row that it updated. */
+  Map<String, String> getPredecessors() {
+    return predecessors;
   }
 
   private boolean isIgnored(History.Operation operation, String oldRow) {

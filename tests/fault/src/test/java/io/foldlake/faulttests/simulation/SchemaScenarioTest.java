@@ -69,13 +69,14 @@ class SchemaScenarioTest {
         Map.of(),
         scenario -> {
           alterTable(scenario, ADD_COLUMN);
+          History.Operation[] operations = putRange(0, 1000, "L".repeat(300));
+          operations[1] = put(1, "U".repeat(300));
+          TABLE.getExtraColumns().expectUpdate(operations[1].value(), "small");
           Scenario.HeldCall write = scenario.holdNextCall("put");
           CompletableFuture<CommitResult> large =
               scenario.callTable(
                   scenario.cluster.chooseNode(),
-                  table ->
-                      TABLE.submitCommit(
-                          table, null, 0, List.of(putRange(0, 1000, "L".repeat(300)))));
+                  table -> TABLE.submitCommit(table, null, 0, List.of(operations)));
           write.arrival().join();
 
           alterTable(

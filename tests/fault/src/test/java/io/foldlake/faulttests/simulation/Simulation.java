@@ -85,6 +85,7 @@ final class Simulation {
     simulatedTable =
         new SimulatedTable(
             chooseValue(SimulatedTable.KeyShape.values()), MergeModel.chooseRule(seed));
+    simulatedTable.getExtraColumns().collectInheritedValues();
   }
 
   /** Adds a client that raises the bucket count during the faults. */
@@ -125,7 +126,9 @@ final class Simulation {
             return null;
           }),
           TIME_LIMIT);
-      new HistoryChecker(history, new MergeModel(simulatedTable.getRule())).checkHistory();
+      var mergeModel = new MergeModel(simulatedTable.getRule());
+      new HistoryChecker(history, mergeModel).checkHistory();
+      simulatedTable.getExtraColumns().checkInheritedValues(mergeModel.getPredecessors());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed=%d failed: %s; faults=%s".formatted(seed, e.getMessage(), faults.getLog()), e);
@@ -158,6 +161,7 @@ final class Simulation {
         history.latestDefinition == null
             ? 0L
             : history.latestDefinition.history().revisions().size());
+    counts.put("inherited_values", simulatedTable.getExtraColumns().countInheritedValues());
     counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
     if (hasRescaling) {
       counts.put("bucket_splits", (long) rescaler.getSplitCount());
