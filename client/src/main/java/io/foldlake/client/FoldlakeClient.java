@@ -199,6 +199,11 @@ public final class FoldlakeClient implements AutoCloseable {
     runAction("drain_node", Json.encodeObject("node", nodeId, "cancel", true));
   }
 
+  /** Declares the nodes' clocks right, so that row TTL follows their forward jumps so far. */
+  public void confirmClocks() {
+    runAction("confirm_clocks", Json.encodeObject());
+  }
+
   /** Removes a drained or lost node from the cluster. */
   public void removeNode(String nodeId) {
     runAction("remove_node", Json.encodeObject("node", nodeId));

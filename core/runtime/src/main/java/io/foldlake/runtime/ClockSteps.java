@@ -35,7 +35,7 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     OUTAGE,
     /** An outage or a jump that the clocks of most nodes have not confirmed yet. */
     UNCONFIRMED_OUTAGE,
-    /** A drift of the clocks, or a change of the cluster time. No clock was set. */
+    /** A drift of the clocks, or with a delta of 0, an operator's confirmation of them. */
     ADJUSTMENT
   }
 
@@ -69,6 +69,40 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
               : Math.min(wallTimeMillis, step.timeMillis() + offsetMillis);
     }
     return wallTimeMillis;
+  }
+
+  /**
+   * Returns the wall-clock time that precedes {@code clusterTimeMillis} by at least {@code
+   * ageMillis} both in cluster time and by the present wall clocks, without their unconfirmed jumps.
+   */
+  public long computeAgeCutoffMillis(long clusterTimeMillis, long ageMillis) {
+    return Math.min(
+        convertToWallTime(clusterTimeMillis - ageMillis),
+        clusterTimeMillis + getOffsetMillis() - computeUnconfirmedJumpMillis() - ageMillis);
+  }
+
+  /**
+   * Returns by how much the wall clocks are ahead if their forward jumps since the last {@link
+   * #confirmJumps} were errors. Nothing in the cluster distinguishes those from corrections.
+   */
+  public long computeUnconfirmedJumpMillis() {
+    long jumpMillis = 0;
+    for (Change change : changes) {
+      jumpMillis =
+          switch (change.cause()) {
+            case JUMP, UNCONFIRMED_OUTAGE -> Math.max(0, jumpMillis + change.deltaMillis());
+            case OUTAGE -> Math.clamp(jumpMillis + change.deltaMillis(), 0, jumpMillis);
+            case ADJUSTMENT -> change.deltaMillis() == 0 ? 0 : jumpMillis;
+          };
+    }
+    return jumpMillis;
+  }
+
+  /** Records that the wall clocks are right at {@code clusterTimeMillis}. */
+  public ClockSteps confirmJumps(long clusterTimeMillis) {
+    return computeUnconfirmedJumpMillis() == 0
+        ? this
+        : appendChange(new Change(clusterTimeMillis, 0, Cause.ADJUSTMENT));
   }
 
   /** Returns a copy that ends with {@code added}, or with its delta at the last change's time. */

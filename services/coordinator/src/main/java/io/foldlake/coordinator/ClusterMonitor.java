@@ -127,9 +127,13 @@ final class ClusterMonitor {
     return view.nodes().get(nodeId);
   }
 
-  /** Ignores the time of a node that missed a term with entries, whose time can have been lower. */
+  /**
+   * Ignores the time of a node that missed a term with entries or a change of the clock, after
+   * either of which the time can have been lower.
+   */
   void observeInheritedTime(@Nullable InheritedTime time) {
-    if (time != null && time.term() >= leadership.lastEntryTerm()) {
+    if (time != null && time.term() >= leadership.lastEntryTerm()
+        && time.stateVersion() >= leadership.state().getClockChangeVersion()) {
       clock.observeInheritedTime(time.timeMillis());
     }
   }

@@ -44,6 +44,9 @@ public interface Coordinator {
    */
   void importClock(long timeMillis, ClockSteps steps);
 
+  /** Declares the present wall clocks right; see {@link ClockSteps#confirmJumps}. */
+  void confirmClocks();
+
   /** Adds the snapshot ids that the dropped tables of a lost cluster issued. */
   void importDroppedNames(DroppedNames.Image names);
 

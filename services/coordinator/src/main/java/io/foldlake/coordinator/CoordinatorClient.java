@@ -208,6 +208,14 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void confirmClocks() {
+    connection.callLeader(
+        CoordinatorProtocol.CONFIRM_CLOCKS,
+        leader -> new CoordinatorProtocol.ClockConfirmation(leader.term()),
+        WRITE_ATTEMPT_TIMEOUT);
+  }
+
+  @Override
   public String getClusterId() {
     if (connection.findClusterId() == null) {
       readState(CoordinatorProtocol.GET_VIEW, "", _ -> Long.MAX_VALUE);

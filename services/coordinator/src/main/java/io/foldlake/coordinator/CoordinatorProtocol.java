@@ -59,6 +59,8 @@ final class CoordinatorProtocol {
       createReadMethod("getCatalogCheck", PendingCheck.class);
   static final RpcMethod<CheckResult, Empty> REPORT_CATALOG_CHECK =
       new RpcMethod<>("coordinator.reportCatalogCheck", CheckResult.class, Empty.class);
+  static final RpcMethod<ClockConfirmation, Empty> CONFIRM_CLOCKS =
+      new RpcMethod<>("coordinator.confirmClocks", ClockConfirmation.class, Empty.class);
   static final RpcMethod<ReadRequest, TokenList> LIST_TOKENS =
       createReadMethod("listTokens", TokenList.class);
   static final RpcMethod<ReadRequest, TokenList> LIST_UNCONFIRMED_TOKENS =
@@ -91,8 +93,8 @@ final class CoordinatorProtocol {
 
   record WriteResponse(long term, long stateVersion, long clusterTimeMillis, Outcome outcome) {}
 
-  /** A cluster time that a node has advanced since the leader of {@code term} sent it. */
-  record InheritedTime(long term, long timeMillis) {}
+  /** A cluster time that a node has advanced since a leader sent it at {@code stateVersion}. */
+  record InheritedTime(long term, long stateVersion, long timeMillis) {}
 
   /**
    * @param key the table id or name, if the method needs one
@@ -104,6 +106,8 @@ final class CoordinatorProtocol {
 
   /** {@code table} is null if the caller's copy is current. */
   record TableResponse(long term, long stateVersion, @Nullable TableState table) {}
+
+  record ClockConfirmation(long term) {}
 
   record TableList(List<TableState> tables) {}
 

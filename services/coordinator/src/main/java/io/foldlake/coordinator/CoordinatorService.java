@@ -111,6 +111,11 @@ public final class CoordinatorService implements AutoCloseable {
                 .thenComposeAsync(_ -> applyWrite(request), scheduler::execute));
     transport.registerAsync(CoordinatorProtocol.HEARTBEAT, this::receiveHeartbeat);
     transport.register(CoordinatorProtocol.REPORT_CATALOG_CHECK, this::applyCheckResult);
+    transport.registerAsync(
+        CoordinatorProtocol.CONFIRM_CLOCKS,
+        request ->
+            awaitGate(request.term(), true)
+                .thenApplyAsync(_ -> confirmClocks(getMonitor(request.term())), scheduler::execute));
     registerRead(CoordinatorProtocol.GET_CATALOG_CHECK, CoordinatorService::readPendingCheck);
     registerCatalogRead(
         CoordinatorProtocol.GET_CATALOG,
@@ -296,8 +301,28 @@ public final class CoordinatorService implements AutoCloseable {
     clockLock.lock();
     try {
       LeaderClock clock = current.getClock();
-      clock.setTime(Math.max(clock.getTimeMillis(), stored.timeMillis()));
-      Futures.join(appendCommand(current, null, new Command.SetClockSteps(stored.steps())));
+      replaceClock(current, Math.max(clock.getTimeMillis(), stored.timeMillis()), stored.steps());
+    } finally {
+      clockLock.unlock();
+    }
+  }
+
+  /** The entry follows the new time, so every earlier time has an earlier state version. */
+  private void replaceClock(ClusterMonitor current, long timeMillis, ClockSteps steps) {
+    current.getClock().importTime(timeMillis);
+    Futures.join(appendCommand(current, null, new Command.SetClockSteps(steps)));
+  }
+
+  private Empty confirmClocks(ClusterMonitor current) {
+    clockLock.lock();
+    try {
+      ClockSteps steps = current.getStatus(nodeId).view().clockSteps();
+      Futures.join(
+          appendCommand(
+              current,
+              null,
+              new Command.SetClockSteps(steps.confirmJumps(current.getClock().getTimeMillis()))));
+      return new Empty();
     } finally {
       clockLock.unlock();
     }
@@ -361,7 +386,7 @@ public final class CoordinatorService implements AutoCloseable {
       Outcome outcome = Futures.join(appendCommand(current, requestId, command));
       // The duplicate of a request gets the original's outcome, perhaps after tables were imported.
       if (outcome.isApplied() && current.getStatus(nodeId).view().tables().isEmpty()) {
-        current.getClock().setTime(command.timeMillis());
+        replaceClock(current, command.timeMillis(), command.steps());
       }
       return outcome;
     } finally {

@@ -28,11 +28,12 @@ final class FollowerClock {
   }
 
   /**
-   * Applies the time in the response to a write if it is later. The leader's time can have jumped
-   * since the last heartbeat, but not after a write to a table.
+   * Applies the time in the response to a write if it is later, or of a new term. The leader's time
+   * can have jumped since the last heartbeat, but not after a write to a table.
    */
   synchronized void advanceTime(long term, long stateVersion, long clusterTimeMillis) {
-    if (clusterTimeMillis > getTimeMillis()) {
+    Reading last = reading;
+    if (last == null || term > last.term() || clusterTimeMillis > getTimeMillis()) {
       applyUpdate(term, stateVersion, clusterTimeMillis);
     }
   }
@@ -48,7 +49,7 @@ final class FollowerClock {
     Reading last = reading;
     return last == null || last.term() == term
         ? null
-        : new InheritedTime(last.term(), getTimeMillis());
+        : new InheritedTime(last.term(), last.stateVersion(), getTimeMillis());
   }
 
   private long getMonotonicMillis() {

@@ -55,17 +55,13 @@ final class LeaderClock {
   /** The last time at which the stored steps converted cluster time into the median wall clock. */
   private long agreedTimeMillis;
 
-  /** Whether a step of this term took for an outage what a node's inherited time then covered. */
-  private boolean isLastStepTooLarge;
-
-  private boolean hasAddedStep;
-
   /** Whether the time has run since an earlier term, or has matched the clocks of most nodes. */
   private boolean isContinuous;
 
   /** Whether the time has matched the clocks of the nodes that run, which can be a minority. */
   private boolean hasAgreed;
 
+  /** Whether an entry or a step depends on the time of this term. */
   private boolean isInUse;
 
   LeaderClock(LongSupplier nanoClock, long startTimeMillis) {
@@ -81,15 +77,23 @@ final class LeaderClock {
     return getMonotonicMillis() + baseOffsetMillis + correctionMillis;
   }
 
-  synchronized void setTime(long timeMillis) {
+  /** Continues the time of lost entries. The wall clocks lead it by an outage, not by a jump. */
+  synchronized void importTime(long timeMillis) {
+    setTime(timeMillis);
+    isContinuous = false;
+    hasAgreed = false;
+    isInUse = true;
+  }
+
+  private void setTime(long timeMillis) {
     baseOffsetMillis = timeMillis - getMonotonicMillis();
     correctionMillis = 0;
     agreedTimeMillis = timeMillis;
   }
 
   /**
-   * Continues from the time that a node has kept since an earlier term, if that is later and {@link
-   * #beginUse} has not been called.
+   * Continues from the time that a node has kept since an earlier term, if that is later and the
+   * time of this term is not yet in use.
    */
   synchronized void observeInheritedTime(long timeMillis) {
     if (isInUse) {
@@ -98,7 +102,6 @@ final class LeaderClock {
     isContinuous = true;
     if (timeMillis > getTimeMillis()) {
       setTime(timeMillis);
-      isLastStepTooLarge = hasAddedStep;
     }
   }
 
@@ -134,7 +137,6 @@ final class LeaderClock {
     if (Math.abs(deviationMillis) <= TOLERANCE_MILLIS) {
       correctionMillis = deviationMillis;
       agreedTimeMillis = getTimeMillis();
-      isLastStepTooLarge = false;
       hasAgreed = true;
       isContinuous |= isConfirmed;
       return confirmsOutage ? steps.confirmOutages(0) : steps;
@@ -145,20 +147,18 @@ final class LeaderClock {
       correctionMillis = 0;
       return steps.appendChange(new Change(getTimeMillis(), deviationMillis, Cause.ADJUSTMENT));
     }
+    isInUse = true;
+    boolean hasSteadyClock = countClocks(offsetsMillis, expectedMillis) > 0;
     Cause cause;
-    if (isLastStepTooLarge) {
-      cause = Cause.ADJUSTMENT;
-    } else if (confirmsOutage) {
+    if (confirmsOutage) {
       return steps.confirmOutages(deltaMillis);
-    } else if (!isContinuous && !hasAgreed) {
+    } else if ((!isContinuous && !hasAgreed) || (!allowsVeto && hasSteadyClock)) {
       cause = isConfirmed ? Cause.OUTAGE : Cause.UNCONFIRMED_OUTAGE;
-    } else if (allowsVeto
-        && isVetoed(isConfirmed, countClocks(offsetsMillis, expectedMillis) > 0)) {
+    } else if (allowsVeto && isVetoed(isConfirmed, hasSteadyClock)) {
       return steps;
     } else {
       cause = isConfirmed ? Cause.JUMP : Cause.UNCONFIRMED_OUTAGE;
     }
-    hasAddedStep = true;
     return steps.appendChange(new Change(agreedTimeMillis + 1, deltaMillis, cause));
   }
 

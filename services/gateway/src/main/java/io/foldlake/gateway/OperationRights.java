@@ -76,6 +76,7 @@ final class OperationRights {
           entry("alter_table", TABLE_ADMIN),
           entry("drop_table", TABLE_ADMIN),
           entry("rename_table", BOTH_NAMES_ADMIN),
+          entry("confirm_clocks", CLUSTER_ADMIN),
           entry("drain_node", CLUSTER_ADMIN),
           entry("remove_node", CLUSTER_ADMIN),
           entry("recover_tables", (caller, _) -> caller.checkRecoveryRight()),

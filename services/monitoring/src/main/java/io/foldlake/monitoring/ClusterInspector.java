@@ -375,6 +375,7 @@ public final class ClusterInspector {
                 buckets.stream()
                     .filter(bucket -> bucket.runs().size() >= options.getPacedSortedRuns())
                     .count(),
+            options.rowTtl() == null ? 0 : table.getClockSteps().computeUnconfirmedJumpMillis(),
             ConsumerLag.listConsumers(table, head)),
         null);
   }

@@ -115,6 +115,7 @@ record ClusterReport(
 
   /**
    * @param delayedBucketCount the buckets with so many runs that their commits are paced
+   * @param rowExpiryDelayMillis with a row TTL, the unconfirmed jump of the clocks; else 0
    */
   record TableContent(
       long snapshotTimeMillis,
@@ -124,6 +125,7 @@ record ClusterReport(
       int maxSortedRunCount,
       int sortedRunLimit,
       int delayedBucketCount,
+      long rowExpiryDelayMillis,
       List<ConsumerLag> consumers) {}
 
   ClusterReport filterTables(Predicate<String> isTableVisible) {

@@ -7,6 +7,7 @@ import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.monitoring.ClusterReport.Node;
 import io.foldlake.monitoring.Problem.Code;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.ConsumerLag;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Diagnosis {
       diagnosis.checkDisks();
       diagnosis.checkDrains();
       diagnosis.checkBackpressure();
+      diagnosis.checkClocks();
       LatencyDiagnosis.findProblem(report.activity(), report.timeMillis())
           .ifPresent(diagnosis.problems::add);
       report.tables().forEach(diagnosis::checkTable);
@@ -278,6 +280,23 @@ final class Diagnosis {
           "Calls refused with BACKPRESSURE in the last minute: %d. Clients retry them."
               .formatted(refusedCount),
           "Resolve full disks and compaction that is behind, if listed. Otherwise the gateways or workers are saturated: add nodes or memory, or lower the write rate.");
+    }
+  }
+
+  private void checkClocks() {
+    long delayMillis =
+        report.tables().stream()
+            .mapToLong(
+                table -> table.content() == null ? 0 : table.content().rowExpiryDelayMillis())
+            .max()
+            .orElse(0);
+    if (delayMillis > ClockSteps.TOLERANCE_MILLIS) {
+      addProblem(
+          Code.CLOCK_JUMPED,
+          "The nodes' clocks have jumped forward by %s. Rows with a TTL expire that much later than the clocks say."
+              .formatted(Durations.formatDuration(delayMillis)),
+          "If the clocks are wrong, correct them. If they are right, run:",
+          "foldlake cluster confirm-clocks");
     }
   }
 

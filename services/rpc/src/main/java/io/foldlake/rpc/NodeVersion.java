@@ -11,7 +11,7 @@ import java.util.Objects;
 @JsonFormat(shape = JsonFormat.Shape.OBJECT) // Every release reads it.
 public record NodeVersion(String release, int protocolVersion) {
   /** Increases in each release that changes a message, or a format that other nodes read. */
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
 
   /** The only method that a node answers for callers of any version. Its messages never change. */
   public static final String GET_VERSIONS_METHOD_NAME = "coordinator.getVersions";

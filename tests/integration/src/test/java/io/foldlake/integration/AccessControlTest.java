@@ -181,6 +181,7 @@ class AccessControlTest {
   private static Map<String, Operation> listClusterActions() {
     return listActions(
         "'unknown_field':0",
+        "confirm_clocks",
         "drain_node",
         "remove_node",
         "recover_tables",

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       ClusterStatusCommand.class,
       ClusterCommand.Drain.class,
       ClusterCommand.Remove.class,
+      ClusterCommand.ConfirmClocks.class,
       ClusterRecoverCommand.class
     })
 final class ClusterCommand {
@@ -131,6 +132,18 @@ final class ClusterCommand {
           isCancelling
               ? "Node " + nodeId + " is back in service"
               : "Node " + nodeId + " is draining; 'cluster status' shows the progress");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "confirm-clocks",
+      description = "Let row TTL follow a forward jump of the nodes' clocks.")
+  static final class ConfirmClocks extends AdminCommand {
+    @Override
+    int runCommand(FoldlakeClient client) throws IOException {
+      client.confirmClocks();
+      printer.printResult(Map.of("confirmed", true), "Row TTL follows the nodes' present clocks");
       return 0;
     }
   }

@@ -426,6 +426,11 @@ public final class CoordinatorState {
     return timeMillis;
   }
 
+  /** Returns the version at which the clock steps were last replaced. */
+  public synchronized long getClockChangeVersion() {
+    return clockChangeVersion;
+  }
+
   public synchronized CatalogHistory getHistory() {
     return history;
   }

@@ -29,6 +29,7 @@ public final class ClusterActions {
 
   public void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
     actions.put("check_health", this::checkHealth);
+    actions.put("confirm_clocks", this::confirmClocks);
     actions.put("describe_cluster", this::describeCluster);
     actions.put("describe_node", this::describeNode);
     actions.put("diagnose_cluster", this::diagnoseCluster);
@@ -46,6 +47,12 @@ public final class ClusterActions {
         context.nodes().getSuspectedNodeIds(),
         "release",
         NodeVersion.LOCAL.release());
+  }
+
+  private Object confirmClocks(JsonRequest request) {
+    request.allowFields();
+    context.tables().getCoordinator().confirmClocks();
+    return Map.of();
   }
 
   private Object describeCluster(JsonRequest request) {

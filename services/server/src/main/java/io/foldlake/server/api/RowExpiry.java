@@ -82,11 +82,10 @@ public final class RowExpiry {
 
   /** Selects the key columns, and then any version column, of the expired rows. */
   private ScanPlan createPlan(RowTtl ttl) {
-    // The duration is subtracted first, so that a jump of the clocks expires no row early.
     long cutoffMillis =
         table
             .getClockSteps()
-            .convertToWallTime(table.getClusterTimeMillis() - ttl.durationMillis());
+            .computeAgeCutoffMillis(table.getClusterTimeMillis(), ttl.durationMillis());
     List<ScanOutput> outputs =
         Stream.concat(
                 schema.keyIndexes().stream(), Stream.of(versionIndex).filter(index -> index >= 0))

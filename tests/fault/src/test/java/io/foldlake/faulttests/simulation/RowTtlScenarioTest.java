@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 /** A second table, whose rows expire after a minute. */
 class RowTtlScenarioTest {
   private static final String NAME = "sessions";
-  private static final int KEY_COUNT = 20;
+  static final int KEY_COUNT = 20;
   private static final TableSchema SCHEMA =
       new TableSchema(
           List.of(
@@ -48,7 +48,7 @@ class RowTtlScenarioTest {
                   true)),
           List.of(0));
 
-  private static void runTtlScenario(Consumer<Scenario> steps) {
+  static void runTtlScenario(Consumer<Scenario> steps) {
     var definition =
         new TableDefinition(
             SCHEMA,
@@ -63,7 +63,7 @@ class RowTtlScenarioTest {
         });
   }
 
-  private static <T> T callTable(Scenario scenario, Function<TableHandle, T> request) {
+  static <T> T callTable(Scenario scenario, Function<TableHandle, T> request) {
     while (true) {
       try {
         return scenario.cluster.callGateway(
@@ -82,7 +82,7 @@ class RowTtlScenarioTest {
         scenario, table -> table.getClockSteps().convertToWallTime(table.getClusterTimeMillis()));
   }
 
-  private static void writeRow(Scenario scenario, long key, long timeMillis) {
+  static void writeRow(Scenario scenario, long key, long timeMillis) {
     var rows =
         new RowBatch(
             1,
@@ -99,7 +99,7 @@ class RowTtlScenarioTest {
         });
   }
 
-  private static List<Long> listKeys(Scenario scenario) {
+  static List<Long> listKeys(Scenario scenario) {
     var keys =
         new RowBatch(
             KEY_COUNT,
