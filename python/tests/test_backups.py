@@ -1,5 +1,7 @@
 """Restores of new backups, and of the stored ones in `backups`, one for each format version."""
 
+import datetime
+import json
 import shutil
 import time
 from pathlib import Path
@@ -88,3 +90,58 @@ def test_repeated_restore_changes_no_row_after_the_writer_retention(client, run_
 
     assert restored.scan_rows().to_arrow().to_pylist() == [{"id": 1, "value": 20}]
     assert "another writer has changed the table" in result.stderr
+
+
+def restore_backup_with_ttl(client, run_command, name):
+    """Return a restored table, whose backup has an expired row and one without a time."""
+    rows = [{"id": 1, "seen": datetime.date(2001, 1, 1)}, {"id": 2, "seen": None}]
+    table = client.create_table(name, rows, "id", options={"row_ttl": "3d", "row_ttl_column": "seen"})
+    table.create_tag("nightly", table.upsert_rows(rows).snapshot_id)
+    assert run_command("backup", "create", name, "nightly", "backup").stderr == ""
+    assert run_command("backup", "restore", "backup", f"--table={name}_copy").stderr == ""
+    return client.open_table(f"{name}_copy")
+
+
+@pytest.mark.parametrize(("row_ttl", "has_tag"), [("30d", True), ("none", True), ("none", False)])
+def test_repeated_restore_keeps_a_changed_ttl(client, run_command, row_ttl, has_tag):
+    restored = restore_backup_with_ttl(client, run_command, f"changed_ttl_{row_ttl}_{has_tag}")
+    restored.alter_table(options={"row_ttl": row_ttl})
+    restored.upsert_rows([{"id": 1, "seen": datetime.date(2001, 1, 1)}])
+    if not has_tag:
+        restored.delete_tag("nightly")
+
+    result = run_command("backup", "restore", "backup", f"--table={restored.name}")
+
+    assert restored.describe_table()["options"].get("row_ttl", "none") == row_ttl
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_repeated_restore_succeeds_after_rows_have_expired(client, run_command):
+    restored = restore_backup_with_ttl(client, run_command, "expired_rows")
+    assert run_command("table", "expire", restored.name).stderr == ""
+
+    result = run_command("backup", "restore", "backup", f"--table={restored.name}")
+
+    assert (result.returncode, result.stderr) == (0, "")
+    assert "already restored" in result.stdout
+    assert restored.scan_rows().to_arrow().to_pylist() == [{"id": 2, "seen": None}]
+
+
+@pytest.mark.parametrize("source_position", ["1", None])
+def test_restore_fails_if_a_writer_has_started_meanwhile(client, run_command, tmp_path, source_position):
+    table = client.create_table(f"started_{source_position}", {"id": [0]}, "id")
+    writer = table.resume_writer("job")
+    writer.upsert_rows([{"id": 1}], source_position=source_position)
+    table.create_tag("nightly")
+    assert run_command("backup", "create", table.name, "nightly", "backup").stderr == ""
+    backup_id = json.loads((tmp_path / "backup" / "backup.json").read_text())["backup_id"]
+    # The table of a restore that has committed its first batch, as the format describes it.
+    restored = client.create_table(f"{table.name}_copy", {"id": [0]}, "id")
+    restored.open_writer(f"backup-{backup_id}-0").upsert_rows([{"id": 1}], source_position="restore")
+    restored.resume_writer("job")
+
+    result = run_command("backup", "restore", "backup", f"--table={restored.name}")
+
+    assert result.returncode == 1
+    assert "writer_id=job has sequence=1 and source_position=null" in result.stderr
+    assert not restored.list_tags()

@@ -64,11 +64,19 @@ final class BackupCommand {
     int runCommand(FoldlakeClient client) throws IOException {
       BackupManifest manifest = BackupManifest.readManifest(directory);
       String name = Objects.requireNonNullElse(tableName, manifest.table());
-      long snapshotId;
+      BackupLoader.Result result;
       try (var progress = new ProgressBar()) {
-        snapshotId =
+        result =
             new BackupLoader(client, directory, manifest, countRows(progress, manifest.countRows()))
                 .loadBackup(name);
+      }
+      long snapshotId = result.snapshotId();
+      if (result.wasFinished()) {
+        printer.printResult(
+            describeResult(name, snapshotId, manifest),
+            "Nothing was changed: the backup was already restored as snapshot %d of %s. To undo later changes, use 'table restore' or another --table"
+                .formatted(snapshotId, name));
+        return 0;
       }
       printer.printResult(
           describeResult(name, snapshotId, manifest),

@@ -9,14 +9,11 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableWriter;
-import io.foldlake.client.WriterState;
 import io.foldlake.common.FoldlakeException;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -58,8 +55,13 @@ final class BackupLoader {
     this.rowCountListener = rowCountListener;
   }
 
-  /** Returns the snapshot that has the backup's content and its tag. */
-  long loadBackup(String tableName) throws IOException {
+  /**
+   * @param snapshotId the snapshot that has the backup's content, and got its tag
+   * @param wasFinished whether an earlier run had finished, so that this one changed nothing
+   */
+  record Result(long snapshotId, boolean wasFinished) {}
+
+  Result loadBackup(String tableName) throws IOException {
     for (PartKind kind : PartKind.values()) {
       processParts(
           kind,
@@ -85,24 +87,54 @@ final class BackupLoader {
           "backup.json is damaged: it has row_count=%d, but the files have row_count=%d; table=%s is not verified"
               .formatted(manifest.countRows(), rowCount, tableName));
     }
-    if (hasWriters) {
-      loadWriters(table);
+    Long finishedSnapshotId = target.findFinishedSnapshotId(table);
+    Long taggedSnapshotId = target.findTaggedSnapshotId(table);
+    boolean wasVerified = finishedSnapshotId != null || taggedSnapshotId != null;
+    if (hasWriters && !wasVerified) {
+      try (var writers = new BackupWriterStates(directory)) {
+        writers.importWriters(table);
+      }
     }
-    try (TableScanner rows = table.openScanner(ScanRequest.ALL_ROWS)) {
+    if (wasVerified && !target.hasRowTtl()) {
+      // A repetition undoes no later write, and must not appear to. A TTL would look like one.
+      verifySnapshot(table, ScanRequest.ALL_ROWS, digests, false);
+    }
+    if (finishedSnapshotId != null) {
+      return new Result(finishedSnapshotId, true);
+    }
+    long snapshotId;
+    if (taggedSnapshotId == null) {
+      snapshotId = verifySnapshot(table, ScanRequest.ALL_ROWS, digests, hasWriters);
+      table.createTag(manifest.tag(), table.createPosition(snapshotId));
+    } else {
+      ScanRequest tagged =
+          ScanRequest.ALL_ROWS.withSnapshot(table.createPosition(taggedSnapshotId));
+      snapshotId = verifySnapshot(table, tagged, digests, hasWriters);
+    }
+    target.finishRestore(table, snapshotId);
+    return new Result(snapshotId, false);
+  }
+
+  /** Compares the snapshot of {@code request} with the backup, and returns its id. */
+  private long verifySnapshot(
+      Table table, ScanRequest request, Map<PartKind, RowDigest> digests, boolean verifiesWriters)
+      throws IOException {
+    try (TableScanner rows = table.openScanner(request)) {
       long snapshotId = rows.getSnapshotId();
-      verifyScan(tableName, PartKind.ROWS, rows, requireNonNull(digests.get(PartKind.ROWS)));
+      if (verifiesWriters) {
+        try (var writers = new BackupWriterStates(directory)) {
+          writers.verifyWriters(table, snapshotId);
+        }
+      }
+      verifyScan(table.getName(), PartKind.ROWS, rows, requireNonNull(digests.get(PartKind.ROWS)));
       RowDigest deletedKeys = digests.get(PartKind.DELETED_KEYS);
       if (deletedKeys != null) {
         try (TableScanner keys =
             table.openDeletedKeyScanner(
                 ScanRequest.ALL_ROWS.withSnapshot(table.createPosition(snapshotId)))) {
-          verifyScan(tableName, PartKind.DELETED_KEYS, keys, deletedKeys);
+          verifyScan(table.getName(), PartKind.DELETED_KEYS, keys, deletedKeys);
         }
       }
-      if (table.listTags().stream().noneMatch(tag -> tag.tag().equals(manifest.tag()))) {
-        table.createTag(manifest.tag(), table.createPosition(snapshotId));
-      }
-      target.enableRowTtl(table);
       return snapshotId;
     }
   }
@@ -125,14 +157,6 @@ final class BackupLoader {
   private Schema readSchema(PartKind kind) throws IOException {
     try (ArrowStreamReader reader = openPart(kind, 0)) {
       return new Schema(reader.getVectorSchemaRoot().getSchema().getFields());
-    }
-  }
-
-  private void loadWriters(Table table) throws IOException {
-    try (BufferedReader pages = Files.newBufferedReader(BackupManifest.getWritersPath(directory))) {
-      for (String page = pages.readLine(); page != null; page = pages.readLine()) {
-        table.importWriters(List.of(Printer.MAPPER.readValue(page, WriterState[].class)));
-      }
     }
   }
 

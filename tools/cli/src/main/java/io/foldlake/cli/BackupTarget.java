@@ -1,9 +1,13 @@
 package io.foldlake.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cli.BackupManifest.PartKind;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
+import io.foldlake.client.TagDescription;
+import io.foldlake.client.WriterState;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.security.SecureRandom;
@@ -17,6 +21,7 @@ import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the table of a restore, or finds the one that an interrupted restore created. */
 final class BackupTarget {
@@ -54,16 +59,45 @@ final class BackupTarget {
     return table;
   }
 
-  /** Sets the backup's row TTL, which would otherwise delete rows before they are verified. */
-  void enableRowTtl(Table table) {
-    List<TableChange> changes =
-        manifest.options().entrySet().stream()
-            .filter(option -> TTL_OPTIONS.contains(option.getKey()))
-            .map(option -> TableChange.setOption(option.getKey(), option.getValue()))
-            .toList();
-    if (!changes.isEmpty()) {
-      table.alterTable(changes);
+  boolean hasRowTtl() {
+    return manifest.options().containsKey("row_ttl");
+  }
+
+  @Nullable Long findTaggedSnapshotId(Table table) {
+    return table.listTags().stream()
+        .filter(tag -> tag.tag().equals(manifest.tag()))
+        .map(TagDescription::snapshotId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the snapshot that an earlier {@link #finishRestore} has recorded. */
+  @Nullable Long findFinishedSnapshotId(Table table) {
+    String position = table.describeWriter(getMarkerWriterId(table)).sourcePosition();
+    return position == null ? null : Long.valueOf(position);
+  }
+
+  /**
+   * Sets the backup's row TTL, which would have deleted rows before they were verified, unless the
+   * table has one or was altered after {@code snapshotId}. Then records the end of the restore.
+   */
+  void finishRestore(Table table, long snapshotId) {
+    if (hasRowTtl()
+        && table.getSchemaSnapshotId() <= snapshotId
+        && !table.describeTable().options().containsKey("row_ttl")) {
+      table.alterTable(
+          TTL_OPTIONS.stream()
+              .map(
+                  name -> TableChange.setOption(name, requireNonNull(manifest.options().get(name))))
+              .toList());
     }
+    table.importWriters(
+        List.of(new WriterState(getMarkerWriterId(table), 1, Long.toString(snapshotId))));
+  }
+
+  /** Has the table id, because a backup of the restored table copies this writer. */
+  private String getMarkerWriterId(Table table) {
+    return "backup-" + manifest.backupId() + "-finished-" + table.getTableId();
   }
 
   private Table createOrOpenTable(String tableName, Schema schema, Map<String, String> options) {
