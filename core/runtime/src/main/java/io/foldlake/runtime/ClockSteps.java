@@ -73,7 +73,8 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
 
   /**
    * Returns the wall-clock time that precedes {@code clusterTimeMillis} by at least {@code
-   * ageMillis} both in cluster time and by the present wall clocks, without their unconfirmed jumps.
+   * ageMillis} both in cluster time and by the present wall clocks, without their unconfirmed
+   * jumps.
    */
   public long computeAgeCutoffMillis(long clusterTimeMillis, long ageMillis) {
     return Math.min(

@@ -132,7 +132,8 @@ final class ClusterMonitor {
    * either of which the time can have been lower.
    */
   void observeInheritedTime(@Nullable InheritedTime time) {
-    if (time != null && time.term() >= leadership.lastEntryTerm()
+    if (time != null
+        && time.term() >= leadership.lastEntryTerm()
         && time.stateVersion() >= leadership.state().getClockChangeVersion()) {
       clock.observeInheritedTime(time.timeMillis());
     }

@@ -115,7 +115,8 @@ public final class CoordinatorService implements AutoCloseable {
         CoordinatorProtocol.CONFIRM_CLOCKS,
         request ->
             awaitGate(request.term(), true)
-                .thenApplyAsync(_ -> confirmClocks(getMonitor(request.term())), scheduler::execute));
+                .thenApplyAsync(
+                    _ -> confirmClocks(getMonitor(request.term())), scheduler::execute));
     registerRead(CoordinatorProtocol.GET_CATALOG_CHECK, CoordinatorService::readPendingCheck);
     registerCatalogRead(
         CoordinatorProtocol.GET_CATALOG,

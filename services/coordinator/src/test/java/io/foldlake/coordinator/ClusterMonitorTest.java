@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
+import io.foldlake.coordinator.CoordinatorProtocol.InheritedTime;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.rpc.NodeVersion;
+import io.foldlake.runtime.ClockSteps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -101,6 +103,18 @@ class ClusterMonitorTest {
     var _ = sendHeartbeat(monitor, "n1");
     var _ = sendHeartbeat(monitor, "n0", "n0", "n1", "n2");
     assertThat(advanceTicks(monitor, 0)).containsExactly("n2");
+  }
+
+  @Test
+  void ignoresAnInheritedTimeFromBeforeAChangeOfTheClock() {
+    ClusterMonitor monitor = createMonitor(3, null);
+    long earlierVersion = state.getVersion();
+    applyCommand(new Command.ImportClock(4_500, ClockSteps.NONE));
+
+    monitor.observeInheritedTime(new InheritedTime(0, earlierVersion, 90_000));
+    assertThat(monitor.getClock().getTimeMillis()).isEqualTo(4_500);
+    monitor.observeInheritedTime(new InheritedTime(0, state.getVersion(), 6_000));
+    assertThat(monitor.getClock().getTimeMillis()).isEqualTo(6_000);
   }
 
   @Test

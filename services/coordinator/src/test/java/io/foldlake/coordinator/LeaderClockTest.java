@@ -58,6 +58,7 @@ class LeaderClockTest {
     long timeMillis = clock.getTimeMillis();
     long expectedMillis = steps.convertToWallTime(timeMillis);
     clock.observeInheritedTime(timeMillis + HOUR_MILLIS);
+    assertThat(clock.getTimeMillis()).isEqualTo(timeMillis);
     assertThat(advanceTime(50, HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
     assertThat(steps.convertToWallTime(timeMillis)).isEqualTo(expectedMillis);
   }

@@ -70,7 +70,8 @@ class DiagnosisTest {
 
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
     var content =
-        new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, 0, List.of(consumers));
+        new ClusterReport.TableContent(
+            0, 0, 0, 8, 25, 32, delayedBucketCount, 0, List.of(consumers));
     tables.add(
         new ClusterReport.Table(
             name, 9, 0, "n0", content, null, MissingObjects.NONE, null, null, null));
@@ -88,7 +89,8 @@ class DiagnosisTest {
   void namesTheBucketCountThatATableOnThreeWorkersNeeds(
       int bucketCount, long dataMebibytes, int expectedCount) {
     var content =
-        new ClusterReport.TableContent(0, 0, dataMebibytes << 20, bucketCount, 1, 32, 0, 0, List.of());
+        new ClusterReport.TableContent(
+            0, 0, dataMebibytes << 20, bucketCount, 1, 32, 0, 0, List.of());
     tables.add(
         new ClusterReport.Table(
             "orders", 9, 0, "n0", content, null, MissingObjects.NONE, null, null, null));

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Clock steps, outages, recoveries and late nodes expire nothing early. The client's clock, which is
- * never shifted, gives the real time.
+ * Clock steps, outages, recoveries and late nodes expire nothing early. The client's clock, which
+ * is never shifted, gives the real time.
  */
 class RandomClockScenarioTest {
   private static final long TTL_MILLIS = 60_000;
@@ -88,15 +88,7 @@ class RandomClockScenarioTest {
   }
 
   @Test
-  void ignoresTheTimeOfANodeThatReconnectsAfterTheOutageWasStored() {
-    runSteps(() -> {
-      reconnectNodeAfterOutage(Duration.ofSeconds(60));
-      checkExpiry(16);
-    });
-  }
-
-  @Test
-  void ignoresTheTimeOfANodeThatMissedARecovery() {
+  void countsTheDowntimeOfARecoveryAsAnOutage() {
     runSteps(() -> {
       recoverWithoutNode(Duration.ofSeconds(90));
       checkExpiry(4);
