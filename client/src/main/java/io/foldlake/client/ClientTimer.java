@@ -12,9 +12,23 @@ import java.util.concurrent.locks.LockSupport;
 final class ClientTimer {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Set<Runnable> CHECKS = ConcurrentHashMap.newKeySet();
+
+  /** A longer interval between two readings of the clock is a pause of the process. */
+  private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static boolean isRunning;
+  private static long lastReadingNanos = System.nanoTime();
+  private static long runningNanos;
 
   private ClientTimer() {}
+
+  /** Returns a monotonic time that stands still while the process is paused or has no client. */
+  static synchronized long getRunningNanos() {
+    long nowNanos = System.nanoTime();
+    runningNanos += Math.min(nowNanos - lastReadingNanos, MAX_CLOCK_STEP_NANOS);
+    lastReadingNanos = nowNanos;
+    return runningNanos;
+  }
 
   /** {@code check} must not block. */
   static synchronized void addCheck(Runnable check) {
@@ -40,6 +54,7 @@ final class ClientTimer {
   private static void runChecks() {
     while (shouldContinue()) {
       LockSupport.parkNanos(INTERVAL_NANOS);
+      var unused = getRunningNanos();
       for (Runnable check : CHECKS) {
         try {
           check.run();

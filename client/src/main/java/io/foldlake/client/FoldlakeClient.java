@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FoldlakeClient implements AutoCloseable {
   private static final List<String> READ_ACTION_PREFIXES =
-      List.of("describe_", "diagnose_", "find_", "list_", "verify_");
+      List.of("describe_", "diagnose_", "find_", "list_", "locate_", "verify_");
 
   /** A late attempt of these changes no rows, and cannot undo a later request that was applied. */
   private static final List<String> INTERRUPTIBLE_ACTIONS =

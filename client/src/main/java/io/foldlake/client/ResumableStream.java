@@ -59,6 +59,9 @@ final class ResumableStream implements AutoCloseable {
   private boolean isFinished;
   private boolean canRetry = true;
 
+  /** Whether the last attempt has failed, and its successor has not started. */
+  private boolean isRetryDue;
+
   /**
    * The {@code ticketSupplier} returns the ticket that begins at the incomplete section. The {@code
    * streamCount} streams of a reader share {@link #PREFETCH_BYTES}. A stream that {@code canBeIdle}
@@ -183,11 +186,23 @@ final class ResumableStream implements AutoCloseable {
 
   /** Handles one event, and returns it if it carries rows or metadata. */
   private @Nullable FlightMessage receiveMessage(long timeoutNanos) {
+    retryPolicy.resumeTimeout();
+    try {
+      return handleNextEvent(timeoutNanos);
+    } finally {
+      retryPolicy.suspendTimeout();
+    }
+  }
+
+  private @Nullable FlightMessage handleNextEvent(long timeoutNanos) {
     if (finalFailure != null) {
       throw finalFailure.createException();
     }
     if (isFinished) {
       return null;
+    }
+    if (isRetryDue) {
+      startRetry();
     }
     GatewayCall attempt = requireNonNull(call);
     Event event = events.poll();
@@ -238,14 +253,20 @@ final class ResumableStream implements AutoCloseable {
       retryPolicy.recordProgress();
     }
     acceptedNanos = null;
-    finalFailure = failure;
     // After a schema change, the request names a dropped column.
-    if (!canRetry || failure.isSchemaChange()) {
+    if (!canRetry || failure.isSchemaChange() || !retryPolicy.recordFailure(failure)) {
+      finalFailure = failure;
       throw failure.createException();
     }
-    retryPolicy.awaitRetry(failure);
+    isRetryDue = true;
+    startRetry();
+  }
+
+  /** After an interrupt, the retry stays due for the next call. */
+  private void startRetry() {
+    retryPolicy.awaitDelay();
     startAttempt();
-    finalFailure = null;
+    isRetryDue = false;
   }
 
   /** Makes the reading thread throw {@link CancellationException}. */

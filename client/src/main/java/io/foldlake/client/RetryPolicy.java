@@ -4,13 +4,17 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Spaces the attempts of one request and ends them at the retry timeout. Not thread-safe. */
+/**
+ * Spaces the attempts of one request and ends them at the retry timeout, which excludes pauses of
+ * the process. Not thread-safe.
+ */
 final class RetryPolicy {
   private static final long MAX_DELAY_MILLIS = 200;
 
   private final Duration timeout;
   private int failureCount;
   private long firstFailureNanos;
+  private long suspensionNanos;
 
   RetryPolicy(Duration timeout) {
     this.timeout = timeout;
@@ -20,13 +24,27 @@ final class RetryPolicy {
     failureCount = 0;
   }
 
+  /** Excludes the time until {@link #resumeTimeout}, in which no attempt is repeated. */
+  void suspendTimeout() {
+    if (failureCount > 0) {
+      suspensionNanos = ClientTimer.getRunningNanos();
+    }
+  }
+
+  void resumeTimeout() {
+    if (failureCount > 0) {
+      firstFailureNanos += ClientTimer.getRunningNanos() - suspensionNanos;
+    }
+  }
+
   /** Records a failure and returns whether the request is retried. */
   boolean recordFailure(CallFailure failure) {
+    long nowNanos = ClientTimer.getRunningNanos();
     if (failureCount++ == 0) {
-      firstFailureNanos = System.nanoTime();
+      firstFailureNanos = nowNanos;
     }
     return failure.isRetryable()
-        && Duration.ofNanos(System.nanoTime() - firstFailureNanos).compareTo(timeout) < 0;
+        && Duration.ofNanos(nowNanos - firstFailureNanos).compareTo(timeout) < 0;
   }
 
   /** Returns the delay before the next attempt: exponential, with jitter. */
@@ -40,6 +58,10 @@ final class RetryPolicy {
     if (!recordFailure(failure)) {
       throw failure.createException();
     }
+    awaitDelay();
+  }
+
+  void awaitDelay() {
     try {
       Thread.sleep(getDelayMillis());
     } catch (InterruptedException e) {
