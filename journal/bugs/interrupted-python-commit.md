@@ -1,16 +1,16 @@
-# An interrupted Python commit was published later
+# WRONG-32: an interrupted Python commit was summed twice
 
-An independent test of the clients pressed Ctrl-C during a large commit, in a process that lived on. The rows were published seconds later, over a
-commit that had been acknowledged since. It was a regression of the fix of OTHER-1.
+Independent testing of 0.2.0 found it, in 9 of 3,820 interrupted commits that were repeated as documented. The handler that remembers a published commit did not
+cover the release of the writer's lock, the repetition itself, or a conflict.
 
-**Cause.** An attempt runs on a thread of its own, so that a call to an isolated gateway can be abandoned, and nothing stopped that thread.
+The handler now encloses all of them, and the writer advances in one idempotent step. An interrupt can still arrive in the caller's frame just after the return, where the writer cannot see it.
 
-**Fix.** After an interrupt, an attempt sends no further batch and no commit marker. A second test interrupted it after the marker, with the same result as
-before. So a request with an effect now raises the interrupt only once its attempt has ended, as the blocking call of d310476 did. A second Ctrl-C ends that wait.
+| For equal rows and an equal source position after a commit that returned | Result |
+|---|---|
+| Apply them | Sums a repetition twice |
+| Take them for a repetition | Silently drops a second increment that is meant |
+| Refuse them under `aggregation`, and apply them under the other rules, which are idempotent | Chosen |
 
-That test also found that the failed attempt's frames kept gRPC running, so a forked child was unusable. They are now cleared.
+Under `aggregation`, a commit with the position and row count of its predecessor is sent twice, first with the former sequence.
 
-**Tests:** `test_publishes_no_interrupted_commit`, `test_raises_an_interrupt_only_after_a_sent_request_has_ended`.
-
-A third test paused the gateway, so the attempt was abandoned without an outcome. An interrupted commit whose marker was sent is now repeated with its sequence
-before the interrupt is raised (`test_settles_an_interrupted_commit_whose_reply_is_lost`). [Other requests](interrupted-python-restore.md) now follow the same rule.
+The tests are `test_writer_applies_a_repeated_commit_once`, `test_writer_follows_the_sequence_of_a_conflict` and `test_refuses_to_sum_the_rows_and_position_of_a_commit_that_has_returned`.

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 
 import pyarrow as pa
 
+from foldlake.iterators import Cursor, ResumableIterator
 from foldlake.partitions import PartitionedReader
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
@@ -30,22 +31,36 @@ class ChangeStream:
     """Iterates over whole snapshots in order, empty ones included, without gaps or duplicates.
 
     It continues through another gateway after a failure. `position` is the last snapshot that it returned.
+    After an exception such as KeyboardInterrupt, the same iterator or a new one continues from there.
     """
 
     def __init__(
         self, table: TableReference, after_snapshot_id: SnapshotId, fields: Mapping[str, Any]
     ) -> None:
-        self.position = after_snapshot_id
+        self._cursor = Cursor(after_snapshot_id)
         self._table = table
         self._fields = {"op": "changes", "row_masks": True, **fields}
 
+    @property
+    def position(self) -> SnapshotId:
+        return self._cursor.position
+
+    @position.setter
+    def position(self, snapshot_id: SnapshotId) -> None:
+        self._cursor.position = snapshot_id
+
     def __iter__(self) -> Iterator[SnapshotChanges]:
-        with closing(PartitionedReader(self._table, self._fields, self.position)) as reader:
+        return ResumableIterator(self._cursor, self._generate_snapshots)
+
+    def _generate_snapshots(
+        self, start: SnapshotId
+    ) -> Generator[tuple[SnapshotChanges, SnapshotId], None, None]:
+        with closing(PartitionedReader(self._table, self._fields, start)) as reader:
             while (snapshot := reader.read_snapshot()) is not None:
                 rows, marker = snapshot
-                self.position = SnapshotId(marker["end_of_snapshot"], self._table.table_id)
-                yield SnapshotChanges(self.position, rows, marker.get("schema_changed", False))
-                if self.position == self._fields["end_snapshot_id"]:
+                position = SnapshotId(marker["end_of_snapshot"], self._table.table_id)
+                yield SnapshotChanges(position, rows, marker.get("schema_changed", False)), position
+                if position == self._fields["end_snapshot_id"]:
                     return
 
     def save_position(self, consumer: str) -> None:

@@ -89,7 +89,7 @@ class SnapshotNotFoundError(FoldlakeError):
 
 
 class SchemaChangedError(FoldlakeError):
-    """The request names a column that has been dropped."""
+    """The request names a dropped column, or writes a name that a read has given to another column."""
 
     code = "SCHEMA_CHANGED"
 

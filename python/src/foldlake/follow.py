@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass, replace
 
 import pyarrow as pa
@@ -11,6 +11,7 @@ import pyarrow as pa
 from foldlake.changes import ChangeStream
 from foldlake.conversion import create_empty_table
 from foldlake.errors import InvalidArgumentError, SnapshotExpiredError
+from foldlake.iterators import Cursor, ResumableIterator
 from foldlake.positions import SnapshotId, resolve_position
 from foldlake.reference import TableReference
 from foldlake.scan import Scan
@@ -78,7 +79,7 @@ class Follower:
         self._selection = selection
         self._skip_unchanged_updates = skip_unchanged_updates
         for attempt_count in range(1, _MAX_START_ATTEMPT_COUNT + 1):
-            self._position = (
+            self._cursor = Cursor(
                 _Position(self._open_scan(None).snapshot_id, True, 0, 0)
                 if position is None
                 else _parse_position(position, table)
@@ -94,58 +95,53 @@ class Follower:
     @property
     def position(self) -> str:
         """The position after the last batch."""
-        return self._position.format_text()
+        return self._cursor.position.format_text()
 
     def save_position(self) -> None:
         """Move the consumer to `position`, so that what precedes it can expire.
 
         Call it only once that position is stored durably.
         """
+        position = self._cursor.position
         self._table.update_consumer(
             "set_consumer",
             self._consumer,
-            snapshot_id=self._position.get_snapshot_id(),
-            keep_snapshot=self._position.is_scanning,
+            snapshot_id=position.get_snapshot_id(),
+            keep_snapshot=position.is_scanning,
         )
 
     def __iter__(self) -> Iterator[FollowBatch]:
-        if self._position.is_scanning:
-            yield from self._read_scanned_rows()
+        return ResumableIterator(self._cursor, self._generate_batches)
+
+    def _generate_batches(self, position: _Position) -> Generator[tuple[FollowBatch, _Position], None, None]:
+        scanned_id = position.scan_snapshot_id
+        if position.is_scanning:
+            scan = self._open_scan(scanned_id)
+            buckets = [bucket for bucket in scan.buckets if bucket >= position.section]
+            skipped_row_count = position.row_count if position.section in buckets else 0
+            for bucket, batch, row_count in scan.generate_batches(buckets, skipped_row_count):
+                position = _Position(scanned_id, True, bucket, row_count)
+                rows = _convert_to_inserts(pa.table(batch), scanned_id)
+                yield FollowBatch(rows, position.format_text(), scanned_id, False), position
+            position = _Position(scanned_id, False, scanned_id, 0)
+            rows = _convert_to_inserts(create_empty_table(scan.schema), scanned_id)
+            yield FollowBatch(rows, position.format_text(), scanned_id, True), position
         fields = {
             "end_snapshot_id": None,
             "columns": self._selection.columns,
             "buckets": self._selection.buckets,
             "filter": self._selection.filters,
             "skip_unchanged_updates": self._skip_unchanged_updates,
-            "schema_snapshot_id": self._position.scan_snapshot_id,
+            "schema_snapshot_id": scanned_id,
         }
-        for snapshot in ChangeStream(self._table, self._position.get_snapshot_id(), fields):
-            rows = snapshot.rows.slice(self._position.row_count)
-            self._position = replace(self._position, section=snapshot.snapshot_id, row_count=0)
-            yield FollowBatch(rows, self.position, snapshot.snapshot_id, True, snapshot.is_schema_change)
+        for snapshot in ChangeStream(self._table, position.get_snapshot_id(), fields):
+            rows = snapshot.rows.slice(position.row_count)
+            position = replace(position, section=snapshot.snapshot_id, row_count=0)
+            text = position.format_text()
+            yield FollowBatch(rows, text, snapshot.snapshot_id, True, snapshot.is_schema_change), position
 
     def _open_scan(self, snapshot_id: int | None) -> Scan:
         return Scan(self._table, snapshot_id, self._selection)
-
-    def _read_scanned_rows(self) -> Iterator[FollowBatch]:
-        start = self._position
-        snapshot_id = start.scan_snapshot_id
-        scan = self._open_scan(snapshot_id)
-        skipped_count = start.row_count
-        for bucket, batch in scan.read_buckets(
-            [bucket for bucket in scan.buckets if bucket >= start.section]
-        ):
-            if bucket != self._position.section:
-                self._position = replace(start, section=bucket, row_count=0)
-                skipped_count = 0
-            rows = pa.table(batch.slice(min(skipped_count, len(batch))))
-            skipped_count -= len(batch) - len(rows)
-            if len(rows):
-                self._position = replace(self._position, row_count=self._position.row_count + len(rows))
-                yield FollowBatch(_convert_to_inserts(rows, snapshot_id), self.position, snapshot_id, False)
-        self._position = _Position(snapshot_id, False, snapshot_id, 0)
-        no_rows = _convert_to_inserts(create_empty_table(scan.schema), snapshot_id)
-        yield FollowBatch(no_rows, self.position, snapshot_id, True)
 
 
 def _convert_to_inserts(rows: pa.Table, snapshot_id: int) -> pa.Table:

@@ -20,6 +20,8 @@ from typing import Any, TypeVar
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.calls import check_abandonment
+from foldlake.clock import RunningClock
 from foldlake.connections import LOCK, ConnectionCache
 from foldlake.credentials import Credentials
 from foldlake.errors import (
@@ -87,6 +89,7 @@ class GatewayPool:
         self._endpoints = list(endpoints)
         self._connections = ConnectionCache(credentials)
         self._index = 0
+        self.clock = RunningClock()
         self.nodes = NodeDirectory(self)
         self.watchdog = Watchdog(self)
 
@@ -281,6 +284,7 @@ class RetryPolicy:
         """Return when the request should be repeated, or raise its typed error."""
         # The frames of a failed attempt refer to its gRPC call, which would keep gRPC running across a fork.
         traceback.clear_frames(cause.__traceback__)
+        check_abandonment()
         error = parse_error(str(cause))
         if error is None and _is_untrusted(cause):
             error = UnauthenticatedError(
@@ -294,9 +298,10 @@ class RetryPolicy:
                 self._ping_timeout_index += 1
                 self.record_progress()
             error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")
+        now = self._pool.clock.read_seconds()
         if self._deadline is None:
-            self._deadline = time.monotonic() + self._pool.retry_timeout_seconds
-        if not error.is_retryable or time.monotonic() >= self._deadline:
+            self._deadline = now + self._pool.retry_timeout_seconds
+        if not error.is_retryable or now >= self._deadline:
             if self.is_outcome_unknown:
                 raise CommitUnknownError(
                     f"an attempt may have taken effect; last failure: {error}"

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Sequence
 
+from foldlake.calls import start_thread
 from foldlake.gateways import GatewayPool
 
 _REFRESH_INTERVAL_SECONDS = 4
@@ -35,7 +36,9 @@ class TableLocator:
             self._next_refresh_time = now + _REFRESH_INTERVAL_SECONDS / 4
         elif now >= self._next_refresh_time and not sys.is_finalizing():
             self._next_refresh_time = now + _REFRESH_INTERVAL_SECONDS
-            threading.Thread(target=self._refresh_locations, name="foldlake-locate", daemon=False).start()
+            start_thread(
+                threading.Thread(target=self._refresh_locations, name="foldlake-locate", daemon=False)
+            )
 
     def _refresh_locations(self) -> None:
         reply = self._pool.try_action("locate_buckets", self._request)

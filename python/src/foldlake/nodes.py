@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
+from foldlake.calls import start_thread
+
 _DISCOVERY_INTERVAL_SECONDS = 30
 _DISCOVERY_RETRY_SECONDS = 2
 
@@ -39,7 +41,9 @@ class NodeDirectory:
         """Refresh the endpoints in the background, so that a silent gateway delays no request."""
         if time.monotonic() >= self._next_discovery_time:
             self._next_discovery_time = time.monotonic() + _DISCOVERY_RETRY_SECONDS
-            threading.Thread(target=self._discover_nodes, name="foldlake-discovery", daemon=False).start()
+            start_thread(
+                threading.Thread(target=self._discover_nodes, name="foldlake-discovery", daemon=False)
+            )
 
     def find_endpoint(self, node_id: str) -> str | None:
         """Return the endpoint of a node, if that has passed a health check since its last failure."""
@@ -63,7 +67,9 @@ class NodeDirectory:
         for endpoint in map(self._endpoints_by_node_id.get, node_ids):
             is_healthy = endpoint is None or self._health_by_endpoint.get(endpoint)
             if not is_healthy:
-                check = threading.Thread(target=self._check_health, args=(endpoint,), name="foldlake-health")
+                check = threading.Thread(
+                    target=self._check_health, args=(endpoint,), name="foldlake-health", daemon=False
+                )
                 check.start()
                 if is_healthy is None:
                     first_checks.append(check)

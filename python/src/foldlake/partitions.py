@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-import threading
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
 
+from foldlake.calls import run_in_background
 from foldlake.planner import Assignment, PartitionPlanner
 from foldlake.reference import TableReference
 from foldlake.streams import read_sections
@@ -55,7 +56,9 @@ class _Partition:
         return []
 
     def close(self) -> None:
-        self._stream.close()
+        # After an interrupt, the abandoned thread of `open_stream` can still be in the generator.
+        with suppress(ValueError):
+            self._stream.close()
 
     def _encode_ticket(self) -> bytes:
         self._call_count += 1
@@ -90,6 +93,8 @@ class PartitionedReader:
         # The sort is stable, and files with the same first bucket are in the same partition.
         batches.sort(key=lambda item: item[1].get("first_bucket", 0))
         rows = pa.Table.from_batches([batch for batch, _ in batches if len(batch)] or [last_batch])
+        if len(rows):
+            self._table.read_columns.record_schema(rows.schema)
         return rows.replace_schema_metadata(), marker
 
     def close(self) -> None:
@@ -106,11 +111,6 @@ class PartitionedReader:
             for assignment in assignments
             if assignment not in self._partitions
         }
-        if len(added) > 1:
-            # An executor would refuse a reader whose thread outlives the main thread.
-            threads = [threading.Thread(target=partition.open_stream) for partition in added.values()]
-            for thread in threads:
-                thread.start()
-            for thread in threads:
-                thread.join()
         self._partitions.update(added)
+        if len(added) > 1:
+            run_in_background([partition.open_stream for partition in added.values()])

@@ -8,6 +8,7 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from foldlake.calls import run_in_background, start_thread
 from foldlake.reference import TableReference
 
 _REFRESH_INTERVAL_SECONDS = 2
@@ -34,7 +35,7 @@ class PartitionPlanner:
         self._next_refresh_time = 0.0
         self._routing_version: int | None = None
         self._expiry_time = 0.0
-        self._refresh_owners(position)
+        run_in_background([lambda: self._refresh_owners(position)])
 
     def plan_partitions(self, position: int, routing_version: int | None = None) -> list[Assignment]:
         """Return assignments that include every file once, without waiting for the cluster.
@@ -44,7 +45,9 @@ class PartitionPlanner:
         is_confirmed = routing_version is not None and routing_version == self._routing_version
         if time.monotonic() >= max(self._next_refresh_time, self._expiry_time if is_confirmed else 0):
             self._next_refresh_time = math.inf
-            threading.Thread(target=self._refresh_owners, args=(position,), name="foldlake-locate").start()
+            start_thread(
+                threading.Thread(target=self._refresh_owners, args=(position,), name="foldlake-locate")
+            )
         groups: dict[str | None, tuple[int, ...]] = {}
         for owner, buckets in self._buckets_by_owner.items():
             endpoint = self._table.pool.nodes.find_endpoint(owner)

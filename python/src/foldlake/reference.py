@@ -12,6 +12,7 @@ from pyarrow import flight
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.locator import TableLocator
 from foldlake.positions import SnapshotId, resolve_position
+from foldlake.read_columns import ReadColumns
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class TableReference:
     bucket_count: int
     max_dropped_snapshot_id: int
     _versions: dict[tuple[str, str], int] = field(default_factory=dict, init=False)
+    read_columns: ReadColumns = field(default_factory=ReadColumns, init=False)
 
     @cached_property
     def locator(self) -> TableLocator:

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Generator, Iterator, Sequence
+from functools import partial
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.calls import run_in_background
 from foldlake.errors import InvalidArgumentError
 from foldlake.exports import ExportedBatches
+from foldlake.iterators import Cursor, Item, ResumableIterator
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
 from foldlake.selection import Selection
@@ -52,13 +54,15 @@ class Scan:
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yield the rows with bounded memory."""
-        return (batch for _, batch in self.read_buckets(self.buckets))
+        return self._create_iterator(self.buckets, lambda _, batch: batch)
 
     def to_arrow(self) -> pa.Table:
         splits = [self.buckets[index::_PARALLEL_SPLIT_COUNT] for index in range(_PARALLEL_SPLIT_COUNT)]
-        with ThreadPoolExecutor(len(splits)) as executor:
-            parts = list(executor.map(lambda split: list(self.read_buckets(split)), filter(None, splits)))
-        return pa.Table.from_batches([batch for part in parts for _, batch in part], self.schema)
+        parts = run_in_background([partial(self._read_split, split) for split in splits if split])
+        return pa.Table.from_batches([batch for part in parts for batch in part], self.schema)
+
+    def _read_split(self, buckets: Sequence[int]) -> list[pa.RecordBatch]:
+        return [batch for _, batch, _ in self.generate_batches(buckets, 0)]
 
     def to_pandas(self) -> pandas.DataFrame:
         """Return a DataFrame with Arrow-backed columns, which keep 64-bit integers with nulls exact."""
@@ -77,7 +81,24 @@ class Scan:
 
     def read_buckets(self, buckets: Sequence[int]) -> Iterator[tuple[int, pa.RecordBatch]]:
         """Yield the batches of one bucket after another, with their bucket. Its row order is fixed."""
+        return self._create_iterator(list(buckets), lambda bucket, batch: (bucket, batch))
+
+    def _create_iterator(
+        self, buckets: list[int], create_item: Callable[[int, pa.RecordBatch], Item]
+    ) -> Iterator[Item]:
+        # A position is an index in `buckets`, and the returned rows of that bucket.
+        def generate_items(start: tuple[int, int]) -> Generator[tuple[Item, tuple[int, int]], None, None]:
+            for bucket, batch, row_count in self.generate_batches(buckets[start[0] :], start[1]):
+                yield create_item(bucket, batch), (buckets.index(bucket), row_count)
+
+        return ResumableIterator(Cursor((0, 0)), generate_items)
+
+    def generate_batches(
+        self, buckets: Sequence[int], skipped_row_count: int
+    ) -> Iterator[tuple[int, pa.RecordBatch, int]]:
+        """Yield each batch with its bucket and that bucket's rows so far. Skip rows of the first bucket."""
         remaining_buckets = list(buckets)
+        row_count = 0
 
         def encode_ticket() -> bytes:
             return self._table.encode_request(
@@ -85,7 +106,11 @@ class Scan:
             )
 
         for batch, metadata in read_sections(self._table.pool, encode_ticket, "end_of_bucket"):
-            if len(batch):
-                yield remaining_buckets[0], batch.replace_schema_metadata()
+            rows = batch.slice(min(max(skipped_row_count - row_count, 0), len(batch)))
+            row_count += len(batch)
+            if len(rows):
+                self._table.read_columns.record_schema(rows.schema)
+                yield remaining_buckets[0], rows.replace_schema_metadata(), row_count
             if metadata:
                 remaining_buckets.remove(metadata["end_of_bucket"])
+                row_count = skipped_row_count = 0

@@ -22,6 +22,9 @@ class SchemaVersion:
     key_schema: pa.Schema
     merge_rule: str
     version_column: str | None
+    field_ids: dict[str, int]
+    # The first generation of `ReadColumns` whose reads a writer of this schema must agree with.
+    generation: int
 
 
 def _format_type(data_type: pa.DataType | str) -> str:

@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.calls import cancel_on_abandonment
 from foldlake.conversion import convert_rows
 from foldlake.errors import InvalidArgumentError
 from foldlake.streams import CALL_OPTIONS
@@ -34,8 +35,11 @@ def execute_statement(
             writer.done_writing()
             reply = replies.read()
         descriptor = _create_descriptor(b"CommandPreparedStatementQuery", _decode_field(reply.to_pybytes()))
-    info = connection.get_flight_info(descriptor)
-    return connection.do_get(info.endpoints[0].ticket, CALL_OPTIONS).read_all()
+    # Unlike `do_get`, this returns its reader before the query has a result, so that it can be cancelled.
+    writer, reader = connection.do_exchange(descriptor, CALL_OPTIONS)
+    with writer, cancel_on_abandonment(reader.cancel):
+        writer.done_writing()
+        return reader.read_all()
 
 
 def _create_descriptor(command_name: bytes, first_field: bytes) -> flight.FlightDescriptor:

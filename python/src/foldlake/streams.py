@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import json
+import threading
 import time
 from collections.abc import Callable, Generator
 from contextlib import closing
@@ -12,6 +13,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.calls import cancel_on_abandonment, check_abandonment, run_in_background
 from foldlake.errors import TemporarilyRefusedError, parse_error
 from foldlake.gateways import CALL_ERRORS, GatewayPool, RetryPolicy
 
@@ -44,8 +46,13 @@ def _read_chunks(
             yield None
             chunks = iter(reader)
             while True:
-                with pool.watchdog.watch_call(endpoint, reader.cancel):
-                    chunk = next(chunks, None)
+                with pool.watchdog.watch_call(endpoint, reader.cancel), cancel_on_abandonment(reader.cancel):
+                    # Only the main thread runs signal handlers.
+                    if threading.get_ident() == threading.main_thread().ident:
+                        (chunk,) = run_in_background([lambda: next(chunks, None)], reader.cancel)
+                    else:
+                        chunk = next(chunks, None)
+                check_abandonment()
                 if chunk is None:
                     return
                 yield chunk

@@ -11,6 +11,7 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.calls import cancel_on_abandonment
 from foldlake.changes import ChangeStream
 from foldlake.conversion import Rows, convert_keys, create_empty_table, flatten_encodings, split_batches
 from foldlake.errors import (
@@ -337,7 +338,13 @@ class Table:
         key_schema = pa.schema(map(schema.field, description["primary_key"]))
         options = description["options"]
         return SchemaVersion(
-            snapshot_id, schema, key_schema, options["merge_rule"], options.get("version_column")
+            snapshot_id,
+            schema,
+            key_schema,
+            options["merge_rule"],
+            options.get("version_column"),
+            {column["name"]: column["field_id"] for column in description["columns"]},
+            self._reference.read_columns.begin_generation(),
         )
 
     @contextmanager
@@ -381,7 +388,7 @@ class Table:
 
         def exchange_keys(connection: flight.FlightClient) -> pa.Table:
             writer, reader = connection.do_exchange(descriptor)
-            with writer:
+            with writer, cancel_on_abandonment(reader.cancel):
                 writer.begin(keys.schema)
                 writer.write_batch(keys)
                 writer.done_writing()
@@ -392,4 +399,5 @@ class Table:
         except SchemaChangedError:
             # The table was altered after the reply's schema was sent. A new exchange has the new one.
             return self._look_up_batch(keys, fields)
+        self._reference.read_columns.record_schema(rows.schema)
         return rows.sort_by("_request_index").drop_columns("_request_index").replace_schema_metadata()

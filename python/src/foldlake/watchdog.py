@@ -6,13 +6,13 @@ import random
 import sys
 import threading
 import time
-import traceback
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, InvalidStateError
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Protocol, TypeVar
 
+from foldlake.calls import BackgroundCall, cancel_on_abandonment, start_thread
+from foldlake.clock import RunningClock
 from foldlake.connections import LOCK
 from foldlake.mutation import Mutation
 from foldlake.nodes import NodeDirectory
@@ -30,6 +30,7 @@ _MAX_UNANSWERED_COUNT = 8
 
 class _Gateways(Protocol):
     nodes: NodeDirectory
+    clock: RunningClock
 
     def list_endpoints(self) -> list[str]: ...
 
@@ -60,54 +61,54 @@ class Watchdog:
             return
         self._pool.nodes.start_discovery_if_due()
         wait = _Wait(time.monotonic(), cancel_call)
-        with LOCK:
-            monitor = self._monitors.get(endpoint)
-            # The thread of a monitor that a fork has copied is not alive.
-            if monitor is None or monitor.is_stopped or not monitor.is_alive():
-                monitor = self._monitors[endpoint] = _Monitor(self._pool, endpoint)
-                monitor.start()
-            monitor.waits.add(wait)
+        monitor = None
         try:
+            with LOCK:
+                monitor = self._get_monitor(endpoint)
+                monitor.waits.add(wait)
             yield
         finally:
-            with LOCK:
-                monitor.waits.discard(wait)
-                monitor.last_reply_time = time.monotonic()
+            if monitor is not None:
+                with LOCK:
+                    monitor.waits.discard(wait)
+                    monitor.last_reply_time = time.monotonic()
+
+    def _get_monitor(self, endpoint: str) -> _Monitor:
+        monitor = self._monitors.get(endpoint)
+        # The thread of a monitor that a fork has copied is not alive.
+        if monitor is None or monitor.is_stopped or not monitor.is_alive():
+            monitor = self._monitors[endpoint] = _Monitor(self._pool, endpoint)
+            start_thread(monitor)
+        return monitor
 
     def run_call(self, endpoint: str, call: Callable[[], Result], mutation: Mutation | None) -> Result:
-        """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned.
+        """Run a call on a thread of its own, and abandon it after an interrupt or its gateway's failure.
 
         The first exception such as KeyboardInterrupt is recorded in `mutation`, and the wait continues.
         """
-        if sys.is_finalizing():
-            return call()
-        future: Future[Result] = Future()
-
-        def complete_future() -> None:
-            try:
-                result = call()
-            except BaseException as error:
-                # Its frames refer to the gRPC call, which would keep gRPC running across a fork.
-                traceback.clear_frames(error.__traceback__)
-                fail_future(error)
-            else:
-                with suppress(InvalidStateError):
-                    future.set_result(result)
-
-        def fail_future(error: BaseException) -> None:
-            with suppress(InvalidStateError):
-                future.set_exception(error)
-
-        with self.watch_call(endpoint, lambda: fail_future(ConnectionError("it failed a health check"))):
-            thread = threading.Thread(target=complete_future, name="foldlake-call", daemon=True)
-            try:
-                thread.start()
-                future.exception()
-            except BaseException as error:
-                if mutation is None or not (thread.is_alive() or future.done()):
-                    raise
-                mutation.record_interrupt(error)
-            return future.result()
+        attempt = BackgroundCall(call)
+        try:
+            with (
+                cancel_on_abandonment(attempt.abandon_call),
+                self.watch_call(
+                    endpoint, lambda: attempt.abandon_call(ConnectionError("it failed a health check"))
+                ),
+            ):
+                try:
+                    attempt.start_call("foldlake-call")
+                    attempt.wait_for_outcome()
+                except BaseException as error:
+                    if mutation is None or not attempt.is_started:
+                        raise
+                    mutation.record_interrupt(error)
+                return attempt.get_result()
+        except BaseException:
+            is_cancellable = bool(attempt.cancellations)
+            attempt.abandon_call()
+            # A thread that returns from pyarrow while the interpreter finalizes can abort the process.
+            if is_cancellable:
+                attempt.wait_for_end()
+            raise
 
 
 class _Monitor(threading.Thread):
@@ -128,6 +129,7 @@ class _Monitor(threading.Thread):
         check_time = 0.0
         while True:
             time.sleep(_POLL_INTERVAL_SECONDS)
+            self._pool.clock.read_seconds()
             now = time.monotonic()
             with LOCK:
                 if not self.waits and now - self.last_reply_time > _SILENCE_SECONDS:
@@ -145,6 +147,7 @@ class _Monitor(threading.Thread):
         """Return a healthy gateway if this one has failed."""
         start_time = time.monotonic()
         health = self._pool.check_health(self._endpoint)
+        self._pool.clock.read_seconds()
         is_silent = health is None and self.last_reply_time < start_time
         self._unanswered_count = self._unanswered_count + 1 if is_silent else 0
         alternatives = [endpoint for endpoint in self._pool.list_endpoints() if endpoint != self._endpoint]

@@ -51,24 +51,27 @@ class WriterDescription:
 
 
 @dataclass(frozen=True)
+class _PublishedCommit:
+    sequence: int
+    source_position: str | None
+    row_count: int
+
+
+@dataclass
 class _Commit:
     rows: pa.Table
     source_position: str | None
     base_snapshot_id: int | None
-
-
-@dataclass(frozen=True)
-class _InterruptedCommit:
-    """A commit that is published, although its caller got no result."""
-
-    sequence: int
-    source_position: str | None
+    # Set once the rows are known to be published.
+    published: _PublishedCommit | None = None
 
 
 class Writer:
     """Commits in order, each commit once. Thread-safe.
 
     It keeps the schema that its table had when it was opened, and its rows are converted to later ones.
+    A commit raises `SchemaChangedError` if a read through the table has given one of its column names to
+    another column.
 
     After an error the sequence is unchanged. After `CommitUnknownError`, repeat the same rows to learn the
     outcome; other rows get `SequenceError` if the first ones were published.
@@ -76,7 +79,9 @@ class Writer:
     After an exception such as KeyboardInterrupt, `next_sequence` and `source_position` have advanced if the
     commit was published. A next commit with its rows and its source position is then a repetition, and is
     applied once. Without a source position, equal rows can also be new, so they get `InvalidArgumentError`.
-    If the outcome is unknown, the writer is unchanged, as after `CommitUnknownError`.
+    If the outcome is unknown, the writer is unchanged, as after `CommitUnknownError`. An interrupt can also
+    arrive just after the return, so a table that aggregates refuses the rows and the source position of a
+    commit that has returned with `InvalidArgumentError` too.
 
     A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
     caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
@@ -103,7 +108,11 @@ class Writer:
         self.schema_version = schema_version
         self._table = table
         self._lock = threading.Lock()
-        self._interrupted_commit: _InterruptedCommit | None = None
+        self._last_commit: _PublishedCommit | None = None
+        # A commit that is published, although its caller got no result.
+        self._interrupted_commit: _PublishedCommit | None = None
+        # The last sequence with an attempt that can still take effect.
+        self._unknown_sequence = 0
 
     def upsert_rows(
         self, rows: Rows, *, source_position: str | None = None, base_snapshot_id: int | str | None = None
@@ -146,55 +155,85 @@ class Writer:
                     " open a writer with an id of its own in each process"
                 )
             self._renew_writer_id()
-        with self._lock:
-            if result := self._repeat_interrupted_commit(commit):
-                return result
-            try:
-                return self._commit_next_sequence(commit)
-            except SequenceError as error:
-                if not self._is_anonymous or error.code != "SEQUENCE_GAP":
-                    raise
-                # The table has forgotten the writer id after `writer_retention`.
-                self._renew_writer_id()
-                return self._commit_next_sequence(commit)
-
-    def _repeat_interrupted_commit(self, commit: _Commit) -> CommitResult | None:
-        """Return the result of a published, interrupted commit that has these rows and this position."""
-        sequence = self.next_sequence - 1
-        if self._interrupted_commit != _InterruptedCommit(sequence, commit.source_position):
-            return None
         try:
-            result = self._send_commit(commit, sequence, Mutation())
-        except SequenceError:
-            return None
-        if commit.source_position is None:
-            raise InvalidArgumentError(
-                f"the rows equal those of the interrupted commit of writer_id={self.writer_id}, which is"
-                f" published with sequence={sequence} in snapshot_id={result.snapshot_id}; do not repeat it,"
-                " or call resume_writer or open_writer to commit the rows a second time"
-            )
-        self._interrupted_commit = None
-        return result
-
-    def _commit_next_sequence(self, commit: _Commit) -> CommitResult:
-        sequence, source_position = self.next_sequence, commit.source_position
-        mutation = Mutation()
-        try:
-            result = self._send_commit(commit, sequence, mutation)
-            self.next_sequence, self.source_position = sequence + 1, source_position
-            return result
-        except ConflictError:
-            self.next_sequence = sequence + 1
-            raise
+            with self._lock:
+                return self._find_repetition(commit) or self._commit_new_rows(commit)
         except FoldlakeError:
             raise
         except BaseException:
-            if mutation.is_conflict:
-                self.next_sequence = sequence + 1
-            elif mutation.is_applied:
-                self.next_sequence, self.source_position = sequence + 1, source_position
-                self._interrupted_commit = _InterruptedCommit(sequence, source_position)
+            self._interrupted_commit = commit.published or self._interrupted_commit
             raise
+
+    def _find_repetition(self, commit: _Commit) -> CommitResult | None:
+        """Return the result of the last commit if it was interrupted and has these rows and position."""
+        previous = _PublishedCommit(self.next_sequence - 1, commit.source_position, len(commit.rows))
+        is_interrupted = previous == self._interrupted_commit
+        can_be_summed_twice = (
+            previous == self._last_commit
+            and self.schema_version.merge_rule == "aggregation"
+            and previous.source_position is not None
+            and previous.row_count > 0
+        )
+        if not is_interrupted and not can_be_summed_twice:
+            return None
+        try:
+            result = self._send_commit(commit, previous.sequence, Mutation())
+        except SequenceError:
+            return None
+        # The rows are no duplicate if the table has forgotten the writer id after `writer_retention`.
+        if result.is_duplicate and not (is_interrupted and commit.source_position is not None):
+            raise InvalidArgumentError(
+                f"the rows and source_position={commit.source_position} equal those of the last commit of"
+                f" writer_id={self.writer_id}, which is published with sequence={previous.sequence} in"
+                f" snapshot_id={result.snapshot_id}; do not repeat it, or call resume_writer or open_writer"
+                " to commit the rows a second time"
+            )
+        commit.published = previous
+        self._interrupted_commit = None
+        return result
+
+    def _commit_new_rows(self, commit: _Commit) -> CommitResult:
+        try:
+            return self._commit_next_sequence(commit)
+        except SequenceError as error:
+            if not self._is_anonymous or error.code != "SEQUENCE_GAP":
+                raise
+            # The table has forgotten the writer id after `writer_retention`.
+            self._renew_writer_id()
+            return self._commit_next_sequence(commit)
+
+    def _commit_next_sequence(self, commit: _Commit) -> CommitResult:
+        sequence = self.next_sequence
+        self._check_column_names(commit.rows, sequence)
+        mutation = Mutation()
+        try:
+            try:
+                return self._send_commit(commit, sequence, mutation)
+            finally:
+                self._record_outcome(commit, sequence, mutation)
+        except BaseException:
+            # An interrupt can have cut the first call short.
+            self._record_outcome(commit, sequence, mutation)
+            raise
+
+    def _record_outcome(self, commit: _Commit, sequence: int, mutation: Mutation) -> None:
+        """Move the writer past a commit that has used its sequence. Idempotent."""
+        if mutation.is_outcome_unknown():
+            self._unknown_sequence = sequence
+        elif mutation.is_applied:
+            self.next_sequence = sequence + 1
+            if not mutation.is_conflict:
+                self.source_position = commit.source_position
+                commit.published = _PublishedCommit(sequence, commit.source_position, len(commit.rows))
+                self._last_commit = commit.published
+
+    def _check_column_names(self, rows: pa.Table, sequence: int) -> None:
+        """Raise SCHEMA_CHANGED, unless `sequence` is that of a repetition, whose rows precede the reads."""
+        mismatch = self._table.read_columns.find_mismatch(rows.column_names, self.schema_version)
+        if mismatch is None or len(rows) == 0 or sequence == self._unknown_sequence:
+            return
+        if sequence > self._table.run_action("describe_writer", writer_id=self.writer_id)["sequence"]:
+            raise mismatch
 
     def _renew_writer_id(self) -> None:
         self.writer_id = str(uuid.uuid4())

@@ -128,6 +128,9 @@ public final class ChangelogReader implements AutoCloseable {
       pendingBatches.addFirst(new PendingBatch(batch, null));
       throw e;
     }
+    if (rows.getRowCount() > 0) {
+      table.getReadColumns().recordSchema(batch.received().schema());
+    }
     schema = rows.getSchema();
     position = batch.isEndOfSnapshot() ? batch.snapshotId() : position;
     return new ChangelogBatch(

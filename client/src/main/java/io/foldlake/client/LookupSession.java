@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -165,7 +164,8 @@ public final class LookupSession implements AutoCloseable {
     private final RequestPipeline<LookupResult> pipeline;
     private final BatchDecoder decoder = new BatchDecoder(table.getAllocator());
     private final List<FlightMessage> replyBatches = new ArrayList<>();
-    private Schema replySchema = new Schema(List.of());
+    private Schema receivedSchema = new Schema(List.of());
+    private Schema replySchema = receivedSchema;
 
     Exchange(Route route) {
       this.route = route;
@@ -196,13 +196,18 @@ public final class LookupSession implements AutoCloseable {
     @Override
     public @Nullable LookupResult decodeReply(long sequence, byte[] bytes) {
       FlightMessage message = FlightMessage.parseMessage(bytes);
-      replySchema = Objects.requireNonNullElse(message.getSchema(), replySchema);
+      Schema received = message.getSchema();
+      if (received != null) {
+        receivedSchema = received;
+        replySchema = new Schema(received.getFields());
+      }
       if (message.getRowCount() > 0) {
         replyBatches.add(message);
       }
       if (!message.metadata().has("snapshot_id")) {
         return null;
       }
+      table.getReadColumns().recordSchema(receivedSchema);
       VectorSchemaRoot rows = VectorSchemaRoot.create(replySchema, table.getAllocator());
       if (replyBatches.size() == 1) {
         decoder.loadBatch(replyBatches.get(0), rows);

@@ -160,6 +160,10 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     return request.future;
   }
 
+  synchronized long getNextSequence() {
+    return firstSequence + unanswered.size();
+  }
+
   /**
    * Waits until the requests submitted so far have an outcome, and returns the error that stopped
    * the pipeline.
@@ -332,7 +336,9 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       Request<R> first = unanswered.getFirst();
       boolean isCancelled =
           unanswered.size() == 1 && first.isInterrupted && !first.isOutcomeUnknown;
-      if (!isCancelled && retryPolicy.recordFailure(failure)) {
+      // A new call gives a lookup the new columns, but a commit keeps its schema.
+      boolean isOutdated = failure.isSchemaChange() && protocol.isFailureFinal();
+      if (!isCancelled && !isOutdated && retryPolicy.recordFailure(failure)) {
         isRetryScheduled = true;
         pool.scheduleTask(this::retryRequests, retryPolicy.getDelayMillis());
         return;

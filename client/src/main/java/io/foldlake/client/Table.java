@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A handle keeps the schema that it was opened with until {@link #alterTable} or {@link
  * #refreshSchema}. Writers, lookup sessions and changelog readers name columns as the handle did
- * when they were opened.
+ * when they were opened. A commit throws SCHEMA_CHANGED if a read through the handle has given one
+ * of its column names to another column than the writer's schema does.
  *
  * <p>A call that reads, keeps or restores a snapshot takes a {@link ChangelogPosition}, and throws
  * TABLE_NOT_FOUND if another table issued it. Its overload for a snapshot id alone throws that
@@ -45,12 +46,28 @@ public final class Table {
   private final Map<Long, Schema> schemasBySnapshotId = new ConcurrentHashMap<>();
   private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
   private final Map<String, Long> pinVersions = new ConcurrentHashMap<>();
+  private final ReadColumns readColumns;
+
+  /** By writer id, the last sequence whose outcome was unknown. */
+  private final Map<String, Long> unknownSequences;
+
   private volatile TableDescription definition;
+  private volatile long schemaGeneration;
   private volatile List<String> bucketOwners;
   private volatile long describedNanos = System.nanoTime();
 
   Table(FoldlakeClient client, TableDescription definition) {
+    this(client, definition, new ReadColumns(), new ConcurrentHashMap<>());
+  }
+
+  private Table(
+      FoldlakeClient client,
+      TableDescription definition,
+      ReadColumns readColumns,
+      Map<String, Long> unknownSequences) {
     this.client = client;
+    this.readColumns = readColumns;
+    this.unknownSequences = unknownSequences;
     this.definition = definition;
     bucketOwners = definition.bucketOwners();
   }
@@ -117,6 +134,7 @@ public final class Table {
   /** Moves this handle to the latest schema. */
   public synchronized void refreshSchema() {
     definition = describeTable();
+    schemaGeneration = readColumns.beginGeneration();
   }
 
   /** Returns a new handle with the schema that the table had at a snapshot. */
@@ -150,7 +168,10 @@ public final class Table {
 
   /** Returns a handle whose schema later calls on this one do not move. */
   Table copyHandle() {
-    Table copy = new Table(client, definition);
+    // In this order, a concurrent refresh cannot pair the former schema with the new generation.
+    long generation = schemaGeneration;
+    Table copy = new Table(client, definition, readColumns, unknownSequences);
+    copy.schemaGeneration = generation;
     copy.schemasBySnapshotId.putAll(schemasBySnapshotId);
     return copy;
   }
@@ -566,6 +587,24 @@ public final class Table {
               : describeTable(schemaSnapshotId).columns();
       filters.forEach(filter -> filter.checkValue(columns));
     }
+  }
+
+  ReadColumns getReadColumns() {
+    return readColumns;
+  }
+
+  long getSchemaGeneration() {
+    return schemaGeneration;
+  }
+
+  void recordUnknownCommit(String writerId, long sequence) {
+    unknownSequences.merge(writerId, sequence, Math::max);
+  }
+
+  /** Returns whether a commit with this sequence is published, or can still be in flight. */
+  boolean isRepetition(String writerId, long sequence) {
+    return sequence <= unknownSequences.getOrDefault(writerId, 0L)
+        || sequence <= getWriterSequence(writerId);
   }
 
   GatewayPool getPool() {

@@ -278,7 +278,11 @@ public final class TableScanner implements AutoCloseable {
         }
         nextBatch = batch.hasRows() ? batch : null;
       }
-      VectorSchemaRoot rows = nextBatch == null ? null : loader.loadBatch(nextBatch, null);
+      if (nextBatch == null) {
+        return null;
+      }
+      table.getReadColumns().recordSchema(nextBatch.schema());
+      VectorSchemaRoot rows = loader.loadBatch(nextBatch, null);
       nextBatch = null;
       return rows;
     }

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,7 @@ public final class TableWriter implements AutoCloseable {
   private final @Nullable Long writerEpoch;
   private final @Nullable String initialSourcePosition;
   private final long schemaSnapshotId;
+  private final Map<String, Integer> fieldIds = new HashMap<>();
   private final BucketLocator locator;
   private final RequestPipeline<CommitResult> pipeline;
 
@@ -63,6 +66,10 @@ public final class TableWriter implements AutoCloseable {
     this.writerId = writerId;
     this.writerEpoch = writerEpoch;
     this.schemaSnapshotId = table.getSchemaSnapshotId();
+    table
+        .getCachedDescription()
+        .columns()
+        .forEach(column -> fieldIds.put(column.name(), column.fieldId()));
     this.locator = new BucketLocator(table, Duration.ofSeconds(10));
     try {
       locator.awaitLocations(null);
@@ -214,6 +221,13 @@ public final class TableWriter implements AutoCloseable {
     if (schema == null) {
       throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "batches=[] must not be empty");
     }
+    FoldlakeException mismatch =
+        table
+            .getReadColumns()
+            .findMismatch(schema.getFields(), fieldIds, table.getSchemaGeneration());
+    if (mismatch != null && !table.isRepetition(writerId, pipeline.getNextSequence())) {
+      throw mismatch;
+    }
     int lastIndex = messages.size() - 1;
     messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), marker));
     return pipeline.submitRequest(schema, messages, isSynchronous);
@@ -312,6 +326,7 @@ public final class TableWriter implements AutoCloseable {
       String subject =
           "table=%s writer_id=%s sequence=%d".formatted(table.getName(), writerId, sequence);
       if (isOutcomeUnknown) {
+        table.recordUnknownCommit(writerId, sequence);
         return new FoldlakeException(
             ErrorCode.COMMIT_UNKNOWN,
             subject + " may or may not be published; last failure: " + failure.description(),

@@ -98,7 +98,11 @@ final class FlightRouter {
         (call, _) -> completeHandshake(call));
     addMethod(FlightServiceGrpc.getDoPutMethod(), ErrorCode.COMMIT_UNKNOWN, this::startPut);
     addMethod(FlightServiceGrpc.getDoActionMethod(), ErrorCode.COMMIT_UNKNOWN, this::runAction);
-    addMethod(FlightServiceGrpc.getDoGetMethod(), ErrorCode.TEMPORARILY_REFUSED, this::startGet);
+    addMethod(
+        FlightServiceGrpc.getDoGetMethod(),
+        ErrorCode.TEMPORARILY_REFUSED,
+        (call, message) ->
+            startGet(call, parseProtobuf(Flight.Ticket.parser(), message).getTicket()));
     addMethod(
         FlightServiceGrpc.getDoExchangeMethod(),
         ErrorCode.TEMPORARILY_REFUSED,
@@ -145,9 +149,8 @@ final class FlightRouter {
     };
   }
 
-  private CallListener startGet(FlightCall call, ByteRange message) {
+  private CallListener startGet(FlightCall call, ByteString ticket) {
     call.setWorkClass(WorkClass.BULK);
-    ByteString ticket = parseProtobuf(Flight.Ticket.parser(), message).getTicket();
     context.memory().checkAdmission();
     if (FlightSqlService.isSqlCommand(ticket)) {
       return sql.startGet(call, ticket);
@@ -178,9 +181,13 @@ final class FlightRouter {
   }
 
   private CallListener startExchange(FlightCall call, ByteRange message) {
+    ByteString command = readCommand(FlightData.parseMessage(message).descriptor());
+    if (FlightSqlService.isSqlCommand(command)) {
+      // Arrow C++ can cancel an exchange at once, but a DoGet only once its schema has arrived.
+      return startGet(call, command);
+    }
     call.setWorkClass(WorkClass.INTERACTIVE);
-    JsonRequest request =
-        parseRequest(call, readCommand(FlightData.parseMessage(message).descriptor()));
+    JsonRequest request = parseRequest(call, command);
     OperationRights.authorizeChoice(request, "lookup");
     return new LookupExchange(context, call, request);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.CommitResult;
 import io.foldlake.client.Filter;
 import io.foldlake.client.FollowRequest;
 import io.foldlake.client.ScanRequest;
@@ -13,6 +14,9 @@ import io.foldlake.client.TableWriter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Java handles whose table has changed since they were opened. */
 class ClientSchemaTest extends RunningClusterTest {
@@ -40,6 +44,71 @@ class ClientSchemaTest extends RunningClusterTest {
                       .close())) {
         assertThatThrownBy(read::run).hasMessageContaining("a String cannot filter column=code");
       }
+    }
+  }
+
+  private static final List<TableChange> REPLACEMENT =
+      List.of(TableChange.dropColumn("value"), TableChange.addColumn("value", "int64"));
+
+  private CommitResult commitValue(TableWriter writer, long value) {
+    try (var rows = CounterTable.createChanges(List.of(List.of(1L, value, "U")), client)) {
+      return writer.commitRows(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lookup", "scan", "changes"})
+  void refusesANameThatAReadHasGivenToAnotherColumn(String read) {
+    Table stale = CounterTable.createTable(client, "replaced_" + read, Map.of());
+    Table current = client.openTable(stale.getName());
+    try (TableWriter writer = stale.openWriter("job")) {
+      commitValue(writer, 1);
+      long alteredId = current.alterTable(REPLACEMENT);
+      // This handle has not read the new column.
+      commitValue(writer, 2);
+      try (TableWriter other = current.openWriter()) {
+        commitValue(other, 3);
+      }
+      switch (read) {
+        case "lookup" -> {
+          try (var session = stale.openLookupSession()) {
+            assertThat(session.lookUpRow(1L)).contains(Map.of("id", 1L, "value", 3L));
+          }
+        }
+        case "scan" -> {
+          try (var scanner = stale.openScanner(ScanRequest.ALL_ROWS)) {
+            assertThat(scanner.readBatch().getRowCount()).isEqualTo(1);
+          }
+        }
+        default -> {
+          try (var reader = stale.openChangelogReader(ChangelogRequest.startAfter(alteredId + 1))) {
+            assertThat(reader.readBatch().rows().getRowCount()).isPositive();
+          }
+        }
+      }
+      assertThatThrownBy(() -> commitValue(writer, 4)).hasMessageStartingWith("SCHEMA_CHANGED");
+    }
+    try (TableWriter replay = stale.openWriter("job", 2)) {
+      assertThat(commitValue(replay, 2).isDuplicate()).isTrue();
+    }
+    stale.refreshSchema();
+    try (TableWriter writer = stale.openWriter("job");
+        var session = current.openLookupSession()) {
+      commitValue(writer, 4);
+      assertThat(session.lookUpRow(1L)).contains(Map.of("id", 1L, "value", 4L));
+    }
+  }
+
+  @Test
+  @Timeout(50) // Less than the retry timeout.
+  void refusesABaseInWhichANameDenotesAnotherColumn() {
+    Table stale = CounterTable.createTable(client, "bases", Map.of());
+    long alteredId = client.openTable("bases").alterTable(REPLACEMENT);
+    try (TableWriter writer = stale.openWriter();
+        var rows = CounterTable.createChanges(List.of(List.of(1L, 1L, "U")), client)) {
+      assertThatThrownBy(() -> writer.commitRowsIfUnchanged(rows, stale.createPosition(alteredId)))
+          .hasMessageStartingWith("SCHEMA_CHANGED");
+      assertThat(writer.commitRows(rows).sequence()).isEqualTo(1);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schema, bucket count and options of a table. An invalid one is refused with INVALID_ARGUMENT
@@ -103,6 +104,22 @@ public record TableDefinition(
       }
     }
     return columns;
+  }
+
+  /** Returns a name that denotes one column in the first snapshot and another in the second. */
+  public @Nullable String findReusedName(long firstSnapshotId, long secondSnapshotId) {
+    if (history.countRevisions(firstSnapshotId) == history.countRevisions(secondSnapshotId)) {
+      return null;
+    }
+    Map<String, Integer> fieldIds =
+        revertColumnsTo(firstSnapshotId).schema.columns().stream()
+            .collect(Collectors.toMap(ColumnDefinition::name, ColumnDefinition::fieldId));
+    return revertColumnsTo(secondSnapshotId).schema.columns().stream()
+        .filter(
+            column -> fieldIds.getOrDefault(column.name(), column.fieldId()) != column.fieldId())
+        .map(ColumnDefinition::name)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns this definition with the columns that the table had at {@code snapshotId}. */

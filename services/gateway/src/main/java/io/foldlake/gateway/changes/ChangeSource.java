@@ -145,7 +145,9 @@ public final class ChangeSource implements MessageSource {
                 "table_id",
                 table.getTableId(),
                 ColumnBinding.SCHEMA_SNAPSHOT_ID,
-                Long.toString(naming.getSchemaSnapshotId())));
+                Long.toString(naming.getSchemaSnapshotId()),
+                ColumnBinding.FIELD_IDS,
+                ColumnBinding.formatFieldIds(filter.selectedColumns())));
   }
 
   private static BufferEncoding parseEncoding(JsonRequest request) {

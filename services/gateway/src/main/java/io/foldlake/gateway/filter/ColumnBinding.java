@@ -12,6 +12,7 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnBinding {
   public static final String SCHEMA_SNAPSHOT_ID = "schema_snapshot_id";
+
+  /** The schema metadata of a reply that identifies its leading columns, those of the table. */
+  public static final String FIELD_IDS = "field_ids";
 
   private final TableDefinition namingDefinition;
   private final List<JsonNode> conjuncts;
@@ -58,6 +62,13 @@ public final class ColumnBinding {
               .formatted(table.getTableName(), snapshotId, head.getSnapshotId()));
     }
     return head.getDefinition().revertColumnsTo(snapshotId);
+  }
+
+  /** Returns the value of {@link #FIELD_IDS}. */
+  public static String formatFieldIds(List<ColumnDefinition> columns) {
+    return columns.stream()
+        .map(column -> Integer.toString(column.fieldId()))
+        .collect(Collectors.joining(","));
   }
 
   /** Returns the indexes of the selected columns in {@code schema}. Throws SCHEMA_CHANGED. */

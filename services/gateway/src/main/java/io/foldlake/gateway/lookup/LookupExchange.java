@@ -144,7 +144,12 @@ public final class LookupExchange implements CallListener, MessageSource {
     decoder.chargeDictionariesTo(call::retainBytes);
     List<ColumnDefinition> columns =
         Stream.concat(selectedColumns.stream(), Stream.of(REQUEST_INDEX)).toList();
-    this.sender = new BatchSender(call, context.memory(), columns, Map.of());
+    this.sender =
+        new BatchSender(
+            call,
+            context.memory(),
+            columns,
+            Map.of(ColumnBinding.FIELD_IDS, ColumnBinding.formatFieldIds(selectedColumns)));
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
     this.pump = new StreamPump(call, this);
     call.allowInlineEvents(MAX_INLINE_BYTES);

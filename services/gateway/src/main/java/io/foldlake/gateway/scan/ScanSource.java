@@ -142,14 +142,16 @@ public final class ScanSource implements MessageSource {
       memoryRelease =
           HeapGuard.awaitStreamMemory(
               readAheadBytes.stream().limit(parallelBucketCount).mapToLong(Long::longValue).sum());
+      List<ColumnDefinition> columns = columnIndexes.stream().map(schema.columns()::get).toList();
+      this.totals = request.getFlag("totals") ? new BucketTotals(schema, columnIndexes) : null;
       Map<String, String> metadata =
           Map.of(
               "snapshot_id",
               Long.toString(snapshot.getSnapshot().getSnapshotId()),
               "table_id",
-              table.getTableId());
-      List<ColumnDefinition> columns = columnIndexes.stream().map(schema.columns()::get).toList();
-      this.totals = request.getFlag("totals") ? new BucketTotals(schema, columnIndexes) : null;
+              table.getTableId(),
+              ColumnBinding.FIELD_IDS,
+              ColumnBinding.formatFieldIds(totals == null ? columns : List.of()));
       this.sender =
           new BatchSender(
               call,

@@ -7,6 +7,7 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.condition.Vote;
+import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
@@ -536,6 +537,21 @@ final class CommitGroup {
           commit,
           ErrorCode.SNAPSHOT_EXPIRED,
           "before earliest_snapshot_id=" + limits.state().snapshotFloor());
+      return false;
+    }
+    // The checksums are of the rows as they were sent, before their conversion for staging.
+    ColumnChecksums checksums = commit.getDescriptor().columnChecksums();
+    long schemaSnapshotId =
+        checksums == null
+            ? commit.getDescriptor().schemaSnapshotId()
+            : checksums.schemaSnapshotId();
+    String reusedName = base.getDefinition().findReusedName(snapshotId, schemaSnapshotId);
+    if (reusedName != null) {
+      refuseBase(
+          commit,
+          ErrorCode.SCHEMA_CHANGED,
+          "a snapshot in which column=%s is another column than in the commit's schema_snapshot_id=%d; refresh the schema and read the rows again"
+              .formatted(reusedName, schemaSnapshotId));
       return false;
     }
     return true;
