@@ -3,6 +3,7 @@
 import json
 import logging
 import threading
+from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 
 import pyarrow as pa
@@ -63,7 +64,7 @@ class AlertingJob:
 
     def __init__(self, source: foldlake.Table, target: foldlake.Table) -> None:
         self.source = source
-        # Names the job's consumer, and the tag that keeps the snapshot of the initial scan.
+        # Names the job's consumer, which also keeps the snapshot of the initial scan.
         self.name = target.name
         self.writer = target.resume_writer(WRITER_ID)
         if self.writer.source_position is not None:
@@ -74,9 +75,8 @@ class AlertingJob:
                 f"table={target.name} has rows, but no position of writer_id={WRITER_ID};"
                 " drop it to compute it again"
             )
-        source.delete_tag(self.name)
-        self.position = Position(source.table_id, source.create_tag(self.name), scanned_row_count=0)
-        source.set_consumer(self.name, self.position.snapshot_id)
+        self.position = Position(source.table_id, source.describe_table()["snapshot_id"], scanned_row_count=0)
+        source.set_consumer(self.name, self.position.get_snapshot_id(), keep_snapshot=True)
         self.writer.commit_position(self.position.encode_text())
 
     def complete_initial_scan(self) -> None:
@@ -95,7 +95,10 @@ class AlertingJob:
                     self.commit_alerts(alerts, replace(self.position, scanned_row_count=row_count))
                     alerts = []
             self.commit_alerts(alerts, replace(self.position, scanned_row_count=None))
-        self.source.delete_tag(self.name)
+        self.source.set_consumer(self.name, self.position.get_snapshot_id())
+        # Up to version 0.2.0, a tag kept the snapshot.
+        with suppress(foldlake.PermissionDeniedError):
+            self.source.delete_tag(self.name)
 
     def follow_changes(self) -> None:
         """Run until an error."""

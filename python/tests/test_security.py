@@ -8,6 +8,7 @@ import sys
 import pytest
 from conftest import PROJECT_ROOT, Cluster
 from pyarrow import fs
+from test_alerting import generate_shipments
 from test_guides import read_examples
 
 import foldlake
@@ -100,3 +101,20 @@ def test_checks_the_signature_of_s3_requests(admin, environment):
     for credentials in [{"anonymous": True}, {"access_key": token_id, "secret_key": "wrong"}]:
         with pytest.raises(OSError, match="ACCESS_DENIED"):
             read_metadata(**credentials)
+
+
+def test_runs_the_alerting_example_with_read_on_its_source(admin, environment):
+    rows = generate_shipments(list(range(100)), 0)
+    source = admin.create_table("alert_source", rows, "shipment_id")
+    snapshot_id = source.upsert_rows(rows).snapshot_id
+    rights = {"alert_source": "read", "alert_target": "admin"}
+    token = source.pool.run_action("create_token", {"name": "alerting", "rights": rights})["token"]
+    variables = {**os.environ, "FOLDLAKE_TOKEN": token, "PYTHONPATH": str(PROJECT_ROOT / "python/src")}
+    options = ["--verify", "--source=alert_source", "--target=alert_target"]
+
+    output = subprocess.check_output(
+        [sys.executable, PROJECT_ROOT / "examples/alerting/alerting.py", *options], env=variables, text=True
+    )
+
+    assert output.startswith("Verified")
+    assert (source.list_consumers(), source.list_tags()) == ({"alert_target": snapshot_id}, {})

@@ -248,10 +248,15 @@ class Table:
         selection = copy_selection(columns, filters, buckets)
         return Follower(self._reference, consumer, position, selection, skip_unchanged_updates)
 
-    def set_consumer(self, consumer: str, snapshot_id: int | str | datetime.datetime) -> None:
-        """Store a position. The table keeps the changelog after it."""
+    def set_consumer(
+        self, consumer: str, snapshot_id: int | str | datetime.datetime, *, keep_snapshot: bool = False
+    ) -> None:
+        """Store a position. The table keeps the changelog after it, and with `keep_snapshot` its snapshot."""
         self._reference.update_consumer(
-            "set_consumer", consumer, snapshot_id=self._resolve_position(snapshot_id)
+            "set_consumer",
+            consumer,
+            snapshot_id=self._resolve_position(snapshot_id),
+            keep_snapshot=keep_snapshot,
         )
 
     def list_consumers(self) -> dict[str, int]:
