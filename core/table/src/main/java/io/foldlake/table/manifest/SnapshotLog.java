@@ -83,7 +83,7 @@ public final class SnapshotLog {
       long createdAtMillis,
       LogLayout layout) {
     this.store = store;
-    var writerHistory = new WriterHistory(store, layout.writerBlockBytes());
+    var writerHistory = new WriterHistory(store, layout);
     List<BucketState> emptyBuckets = EMPTY_BUCKETS.subList(0, initialDefinition.bucketCount());
     initialSnapshot =
         new LoggedSnapshot(

@@ -1,5 +1,6 @@
 package io.foldlake.table.manifest;
 
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.manifest.WriterSegment.Block;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
@@ -25,14 +26,15 @@ import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
  * The recent commits of every writer: those of a snapshot's chain, over a log-structured list of
- * sorted segments. A checkpoint adds one segment, into which it merges the younger segments of
- * similar size, so idle writers are rewritten a logarithmic number of times.
+ * sorted segments. A checkpoint adds one run, into which it merges the younger runs of similar
+ * size, so idle writers are rewritten a logarithmic number of times. A large run is divided by
+ * writer id into segments, since a segment is built in memory.
  */
 final class WriterHistory {
   private static final long CACHE_BYTES = 32 << 20;
   private static final int HEAP_BYTES_PER_WRITER = 128;
 
-  /** Keeps a merged segment well below the size limit of an object. */
+  /** Bounds the time of a checkpoint, for which commits wait once it is overdue. */
   private static final long MAX_MERGE_BYTES = 128 << 20;
 
   private record BlockKey(ObjectRef file, int offset) {}
@@ -42,12 +44,14 @@ final class WriterHistory {
 
   private final MetadataStore store;
   private final int blockBytes;
+  private final int segmentBytes;
   private final BlockCache<BlockKey, IndexedBlock> cache;
   private final BlockCache<BlockKey, ImmutableRoaringBitmap> filterCache;
 
-  WriterHistory(MetadataStore store, int blockBytes) {
+  WriterHistory(MetadataStore store, LogLayout layout) {
     this.store = store;
-    this.blockBytes = blockBytes;
+    blockBytes = layout.writerBlockBytes();
+    segmentBytes = layout.writerSegmentBytes();
     filterCache =
         new BlockCache<>(store.cache(), CACHE_BYTES, ImmutableRoaringBitmap::serializedSizeInBytes);
     cache =
@@ -150,7 +154,7 @@ final class WriterHistory {
     return new IndexedBlock(input, positionsByWriter);
   }
 
-  /** Returns the segments of a checkpoint of {@code snapshot}, writing at most one. */
+  /** Returns the segments of a checkpoint of {@code snapshot}, writing at most one run. */
   List<WriterSegment> appendChain(LoggedSnapshot snapshot, long epoch) {
     List<WriterSegment> segments = new ArrayList<>(snapshot.checkpoint.writerSegments());
     segments.removeIf(segment -> segment.isExpired(snapshot.getWriterCutoffMillis()));
@@ -166,20 +170,43 @@ final class WriterHistory {
     }
     List<Cursor> oldestFirst = new ArrayList<>(List.of(new Cursor(chainCommits.values())));
     long mergeBytes = 0;
-    while (!segments.isEmpty()
-        && segments.getLast().commitCount() <= 2 * commitCount
-        && mergeBytes + segments.getLast().file().sizeBytes() <= MAX_MERGE_BYTES) {
-      WriterSegment input = segments.removeLast();
-      commitCount += input.commitCount();
-      mergeBytes += input.file().sizeBytes();
-      oldestFirst.addFirst(new Cursor(input));
+    while (!segments.isEmpty()) {
+      List<WriterSegment> run = findLastRun(segments);
+      long runCommitCount = run.stream().mapToLong(WriterSegment::commitCount).sum();
+      long runBytes = run.stream().mapToLong(segment -> segment.file().sizeBytes()).sum();
+      if (runCommitCount > 2 * commitCount || mergeBytes + runBytes > MAX_MERGE_BYTES) {
+        break;
+      }
+      commitCount += runCommitCount;
+      mergeBytes += runBytes;
+      run.reversed().forEach(input -> oldestFirst.addFirst(new Cursor(input)));
+      run.clear();
     }
-    writeMergedSegment(oldestFirst, snapshot, epoch).ifPresent(segments::add);
+    // The blocks of one segment, and their copies in the messages to its replicas.
+    segments.addAll(
+        HeapGuard.callWithMemory(
+            2 * Math.min(mergeBytes, segmentBytes),
+            () -> writeMergedRun(oldestFirst, snapshot, epoch)));
     return List.copyOf(segments);
   }
 
-  private Optional<WriterSegment> writeMergedSegment(
+  /**
+   * Returns a view of the segments that the last merge wrote. All but its last one are full. Taking
+   * two runs for one only merges them together.
+   */
+  private List<WriterSegment> findLastRun(List<WriterSegment> segments) {
+    int firstIndex = segments.size() - 1;
+    while (firstIndex > 0
+        && segments.get(firstIndex - 1).file().sizeBytes() >= segmentBytes
+        && segments.get(firstIndex - 1).timestampMillis() == segments.getLast().timestampMillis()) {
+      firstIndex--;
+    }
+    return segments.subList(firstIndex, segments.size());
+  }
+
+  private List<WriterSegment> writeMergedRun(
       List<Cursor> oldestFirst, LoggedSnapshot snapshot, long epoch) {
+    List<WriterSegment> run = new ArrayList<>();
     var builder = new SegmentBuilder(store.createObject(ObjectRef.Kind.WRITERS, epoch));
     long cutoffMillis = snapshot.getWriterCutoffMillis();
     for (String writerId; (writerId = findLeastWriterId(oldestFirst)) != null; ) {
@@ -196,8 +223,13 @@ final class WriterHistory {
             commits.subList(
                 Math.max(0, commits.size() - Snapshot.WRITER_HISTORY_LENGTH), commits.size()));
       }
+      if (builder.sizeBytes >= segmentBytes) {
+        builder.writeSegment(snapshot.getTimestampMillis()).ifPresent(run::add);
+        builder = new SegmentBuilder(store.createObject(ObjectRef.Kind.WRITERS, epoch));
+      }
     }
-    return builder.writeSegment(snapshot.getTimestampMillis());
+    builder.writeSegment(snapshot.getTimestampMillis()).ifPresent(run::add);
+    return run;
   }
 
   private static @Nullable String findLeastWriterId(List<Cursor> cursors) {

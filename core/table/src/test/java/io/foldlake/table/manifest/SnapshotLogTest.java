@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotLogTest {
@@ -134,6 +135,39 @@ class SnapshotLogTest {
   void refusesSnapshotAfterTheHead() {
     assertThatThrownBy(() -> model.log.loadEarlierSnapshot(model.head, 1))
         .hasMessageStartingWith("SNAPSHOT_NOT_FOUND");
+  }
+
+  /** A segment is built in memory. The bound is on each one, so superseded commits still leave. */
+  @Test
+  void dividesALargeMergeOfWriterHistoriesIntoSegments() {
+    var large = new TableModel(1, LogLayout.DEFAULT, Map.of());
+    int writerCount = 300;
+    int snapshotCount = 500;
+    for (int id = 1; id <= snapshotCount; id++) {
+      List<WriterCommit> commits = new ArrayList<>();
+      for (int index = 0; index < writerCount; index++) {
+        commits.add(
+            new WriterCommit(
+                "writer-" + index, id, id, id, index, id + "p".repeat(1000), 0, null, null, null));
+      }
+      var delta =
+          new SnapshotDelta(TableModel.CREATED_AT_MILLIS + id, List.of(), List.of(), commits);
+      large.head = large.log.writeSnapshot(large.head, delta, 0, 1).snapshot();
+    }
+    large.restartCommitter();
+    List<Integer> segmentBytes =
+        large.log.listObjects(large.head).stream()
+            .filter(object -> object.kind() == ObjectRef.Kind.WRITERS)
+            .map(ObjectRef::sizeBytes)
+            .toList();
+    assertThat(segmentBytes).allMatch(sizeBytes -> sizeBytes < 9 << 20);
+    // All commits take 150 MB, and the last 64 of each writer 19 MB.
+    assertThat(segmentBytes.stream().mapToLong(Integer::longValue).sum()).isLessThan(60_000_000);
+    for (int index = 0; index < writerCount; index++) {
+      assertThat(large.head.getWriterCommits("writer-" + index))
+          .extracting(WriterCommit::sequence)
+          .isEqualTo(LongStream.rangeClosed(snapshotCount - 63, snapshotCount).boxed().toList());
+    }
   }
 
   @Test

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 final class TableModel {
   static final String TABLE_ID = "t1";
   static final long CREATED_AT_MILLIS = 1_000_000;
-  static final LogLayout SMALL_LAYOUT = new LogLayout(3, 3, 100);
+  static final LogLayout SMALL_LAYOUT = new LogLayout(3, 3, 100, 300);
 
   /** The expected content of one snapshot. */
   record Expected(
