@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Votes on the keys that conditional commits write in one chunk. */
@@ -26,14 +27,16 @@ public final class ChunkVoter {
   private final int[] commitIndexes;
   private final SortedKeys keys;
 
-  /** Gives the state of a bucket in the base snapshot of a commit. */
-  @FunctionalInterface
+  /** Gives the base snapshots of the commits. */
   public interface BaseStates {
-    BucketState getState(int commitIndex, int bucket);
+    long getSnapshotId(int commitIndex);
+
+    /** Returns the states that {@code buckets} have in a base snapshot, in their order. Blocks. */
+    List<BucketState> loadStates(long snapshotId, List<Integer> buckets);
   }
 
-  /** The rows of one bucket whose commits have the same base state of it, in key order. */
-  private record BaseRows(BucketState base, IntStream.Builder keyIndexes, IntStream.Builder rows) {}
+  /** The rows of one bucket whose commits have the same base snapshot, in key order. */
+  private record BaseRows(IntStream.Builder keyIndexes, IntStream.Builder rows) {}
 
   /** {@code commitIndexes} has the commit of each of {@code keyRows}, and never decreases. */
   public ChunkVoter(
@@ -46,19 +49,18 @@ public final class ChunkVoter {
   }
 
   public Vote computeVote(Map<Integer, BucketState> currentStates, BaseStates baseStates) {
-    int[][] changedRows = new int[keys.getBucketCount()][];
-    ParallelLoop.runIterations(
-        store.getScheduler(),
-        changedRows.length,
-        index ->
-            changedRows[index] =
-                findChangedRows(
-                    index, requireNonNull(currentStates.get(keys.getBucket(index))), baseStates));
     Map<Integer, IntStream.Builder> rowsByCommit = new TreeMap<>();
-    Arrays.stream(changedRows)
-        .flatMapToInt(Arrays::stream)
-        .forEach(row ->
-            rowsByCommit.computeIfAbsent(commitIndexes[row], _ -> IntStream.builder()).add(row));
+    // One base is in memory at a time. In ascending order, each is derived from the previous one.
+    groupRows(baseStates)
+        .forEach((snapshotId, rowsByBucket) ->
+            findChangedRows(
+                    baseStates.loadStates(snapshotId, List.copyOf(rowsByBucket.keySet())),
+                    currentStates,
+                    rowsByBucket)
+                .forEach(row ->
+                    rowsByCommit
+                        .computeIfAbsent(commitIndexes[row], _ -> IntStream.builder())
+                        .add(row)));
     Map<Integer, Vote.ChangedKeys> changedKeys = new TreeMap<>();
     rowsByCommit.forEach((commitIndex, builder) -> {
       int[] rows = builder.build().toArray();
@@ -69,41 +71,59 @@ public final class ChunkVoter {
     return Vote.combineVotes(List.of(new Vote(changedKeys, findOverlaps())));
   }
 
-  /**
-   * Returns one row for each commit and key of a bucket that has changed since the commit's base.
-   */
-  private int[] findChangedRows(int bucketIndex, BucketState current, BaseStates baseStates) {
-    Map<Long, BaseRows> rowsByVersion = new TreeMap<>();
-    Map<Integer, BaseRows> rowsByCommit = new HashMap<>();
-    for (int key = keys.bucketStarts()[bucketIndex];
-        key < keys.bucketStarts()[bucketIndex + 1];
-        key++) {
-      int previousCommitIndex = -1;
-      for (int index = keys.groupStarts()[key]; index < keys.groupStarts()[key + 1]; index++) {
-        int row = keys.rowOrder()[index];
-        if (commitIndexes[row] != previousCommitIndex) {
-          previousCommitIndex = commitIndexes[row];
-          BaseRows target =
-              rowsByCommit.computeIfAbsent(
-                  previousCommitIndex,
-                  commitIndex -> {
-                    BucketState base = baseStates.getState(commitIndex, current.bucket());
-                    return rowsByVersion.computeIfAbsent(
-                        base.version(),
-                        _ -> new BaseRows(base, IntStream.builder(), IntStream.builder()));
-                  });
-          target.keyIndexes().add(key);
-          target.rows().add(row);
+  /** Returns one row for each commit and key, by base snapshot id and then by bucket. */
+  private Map<Long, Map<Integer, BaseRows>> groupRows(BaseStates baseStates) {
+    Map<Long, Map<Integer, BaseRows>> rowsByBase = new TreeMap<>();
+    for (int bucketIndex = 0; bucketIndex < keys.getBucketCount(); bucketIndex++) {
+      int bucket = keys.getBucket(bucketIndex);
+      Map<Integer, BaseRows> rowsByCommit = new HashMap<>();
+      Function<Integer, BaseRows> findRows =
+          commitIndex ->
+              rowsByBase
+                  .computeIfAbsent(baseStates.getSnapshotId(commitIndex), _ -> new TreeMap<>())
+                  .computeIfAbsent(
+                      bucket, _ -> new BaseRows(IntStream.builder(), IntStream.builder()));
+      for (int key = keys.bucketStarts()[bucketIndex];
+          key < keys.bucketStarts()[bucketIndex + 1];
+          key++) {
+        int previousCommitIndex = -1;
+        for (int index = keys.groupStarts()[key]; index < keys.groupStarts()[key + 1]; index++) {
+          int row = keys.rowOrder()[index];
+          if (commitIndexes[row] != previousCommitIndex) {
+            previousCommitIndex = commitIndexes[row];
+            BaseRows target = rowsByCommit.computeIfAbsent(previousCommitIndex, findRows);
+            target.keyIndexes().add(key);
+            target.rows().add(row);
+          }
         }
       }
     }
-    rowsByVersion.remove(current.version());
-    return rowsByVersion.values().stream()
-        .flatMapToInt(rows -> selectChangedRows(rows, current))
-        .toArray();
+    return rowsByBase;
   }
 
-  private IntStream selectChangedRows(BaseRows baseRows, BucketState current) {
+  /** Returns those rows of one base snapshot whose keys have changed since. */
+  private IntStream findChangedRows(
+      List<BucketState> bases,
+      Map<Integer, BucketState> currentStates,
+      Map<Integer, BaseRows> rowsByBucket) {
+    int[][] changedRows = new int[bases.size()][];
+    ParallelLoop.runIterations(
+        store.getScheduler(),
+        changedRows.length,
+        index -> {
+          BucketState base = bases.get(index);
+          BucketState current = requireNonNull(currentStates.get(base.bucket()));
+          changedRows[index] =
+              base.version() == current.version()
+                  ? new int[0]
+                  : selectChangedRows(
+                          requireNonNull(rowsByBucket.get(base.bucket())), base, current)
+                      .toArray();
+        });
+    return Arrays.stream(changedRows).flatMapToInt(Arrays::stream);
+  }
+
+  private IntStream selectChangedRows(BaseRows baseRows, BucketState base, BucketState current) {
     int[] rows = baseRows.rows().build().toArray();
     int[] keyIndexes = baseRows.keyIndexes().build().toArray();
     int[] distinctRows = new int[rows.length];
@@ -116,7 +136,7 @@ public final class ChunkVoter {
       distinctIndexes[index] = distinctCount - 1;
     }
     BitSet changedKeys =
-        new RowComparison(store, definition, baseRows.base(), current)
+        new RowComparison(store, definition, base, current)
             .findChangedKeys(keyRows.selectRows(distinctRows, 0, distinctCount));
     return IntStream.range(0, rows.length)
         .filter(index -> changedKeys.get(distinctIndexes[index]))

@@ -3,6 +3,7 @@ package io.foldlake.table.condition;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowEncoder;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the keys that have different rows in two states of one bucket. */
 final class RowComparison {
+  /** The pages, the decompressed pages and the rows. */
+  private static final int COPY_COUNT = 3;
+
   private final SliceStore store;
   private final TableDefinition definition;
   private final BucketState base;
@@ -78,7 +82,7 @@ final class RowComparison {
     return KeySearch.findRows(store, definition.schema(), keys, _ -> state).getFirst();
   }
 
-  /** Halves the range of keys until its rows fit into memory. */
+  /** Compares in steps of at most a batch of rows, or of one key. Each reserves its memory. */
   private void compareRows(
       List<SliceMatches> baseMatches,
       List<SliceMatches> currentMatches,
@@ -86,31 +90,53 @@ final class RowComparison {
       IntConsumer changedKeyVisitor) {
     int stepKeyCount = keyCount;
     for (int from = 0; from < keyCount; ) {
-      int to = Math.min(keyCount, from + stepKeyCount);
-      FetchedRows before = fetchRows(baseMatches, from, to);
-      FetchedRows after = before == null ? null : fetchRows(currentMatches, from, to);
-      if (before == null || after == null) {
-        stepKeyCount = (to - from) / 2;
-        continue;
-      }
-      for (int key = from; key < to; key++) {
-        if (!isSameRow(before, after, key - from)) {
-          changedKeyVisitor.accept(key);
-        }
-      }
-      from = to;
+      int fromKey = from;
+      int toKey = from + Math.min(keyCount - from, stepKeyCount);
+      long sizeBytes =
+          FetchedRows.estimateRows(definition.schema(), baseMatches, fromKey, toKey).totalBytes()
+              + FetchedRows.estimateRows(definition.schema(), currentMatches, fromKey, toKey)
+                  .totalBytes();
+      boolean isCompared =
+          (toKey - fromKey == 1 || sizeBytes <= store.getLimits().getBatchBytes())
+              && HeapGuard.callWithMemory(
+                  COPY_COUNT * sizeBytes,
+                  () ->
+                      tryCompareStep(
+                          baseMatches, currentMatches, fromKey, toKey, changedKeyVisitor));
+      stepKeyCount = isCompared ? 2 * (toKey - fromKey) : (toKey - fromKey) / 2;
+      from = isCompared ? toKey : fromKey;
     }
   }
 
-  /** Returns null if there are several keys and their rows are too large. */
+  /** Returns false if there are several keys and their rows are far above their estimate. */
+  private boolean tryCompareStep(
+      List<SliceMatches> baseMatches,
+      List<SliceMatches> currentMatches,
+      int fromKey,
+      int toKey,
+      IntConsumer changedKeyVisitor) {
+    FetchedRows before = fetchRows(baseMatches, fromKey, toKey);
+    FetchedRows after = before == null ? null : fetchRows(currentMatches, fromKey, toKey);
+    if (before == null || after == null) {
+      return false;
+    }
+    for (int key = fromKey; key < toKey; key++) {
+      if (!isSameRow(before, after, key - fromKey)) {
+        changedKeyVisitor.accept(key);
+      }
+    }
+    return true;
+  }
+
   private @Nullable FetchedRows fetchRows(List<SliceMatches> matches, int fromKey, int toKey) {
-    long maxBytes = store.getLimits().getChangelogBytes();
-    return toKey - fromKey > 1
-            && FetchedRows.estimateRows(definition.schema(), matches, fromKey, toKey).totalBytes()
-                > maxBytes
-        ? null
-        : FetchedRows.fetchRows(
-            store, definition.schema(), RowEncoder.NONE, matches, fromKey, toKey, maxBytes);
+    return FetchedRows.fetchRows(
+        store,
+        definition.schema(),
+        RowEncoder.NONE,
+        matches,
+        fromKey,
+        toKey,
+        2 * store.getLimits().getBatchBytes());
   }
 
   private static boolean isSameRow(FetchedRows before, FetchedRows after, int index) {

@@ -46,6 +46,11 @@ final class PrepareMemory {
     return runAndRelease(earlyMemory, permitCount, () -> runAndRelease(memory, permitCount, task));
   }
 
+  /** Returns the staged size of a chunk that reserves {@code heapBytes}. */
+  static long convertToChunkBytes(long heapBytes) {
+    return heapBytes / CHUNK_MEMORY_FACTOR;
+  }
+
   private static int countPermits(long chunkBytes, int maxKibibytes) {
     return Math.clamp((chunkBytes * CHUNK_MEMORY_FACTOR) >> 10, 1, maxKibibytes);
   }

@@ -28,15 +28,20 @@ import io.foldlake.table.prepare.CommitFailureException;
 import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,22 +216,31 @@ final class Preparer {
     BitSet buckets = request.base().toBucketSet();
     var baseStates = new ConditionBases(table, request, base.definition().bucketCount());
     List<Chunk> chunks = planChunks(request, base, buckets, settings.maxChunkBytes());
+    // A chunk holds a base state of each bucket that it writes, about as large as a current one.
+    long stateBytes =
+        base.buckets().isEmpty() ? 0 : base.buckets().firstEntry().getValue().estimateHeapBytes();
+    ToLongFunction<Chunk> measureChunk =
+        chunk ->
+            chunk.sizeBytes()
+                + PrepareMemory.convertToChunkBytes(
+                    stateBytes * Math.min(base.buckets().size(), chunk.sizeBytes() / Long.BYTES));
     PrepareMemory.Account account =
-        memory.openAccount(chunks.stream().mapToLong(Chunk::sizeBytes).sum());
-    return Vote.combineVotes(
-        runTasks(
-            chunks,
-            settings.coreCount() + 1,
-            chunk ->
-                account.runChunk(
-                    chunk.sizeBytes(),
-                    () ->
-                        table
-                            .engine()
-                            .voteOnChunk(
-                                base,
-                                fetchRows(request, base, buckets, chunk, timer),
-                                baseStates))));
+        memory.openAccount(chunks.stream().mapToLong(measureChunk).sum());
+    // Combining applies the limit of the changed keys, which the votes of all chunks would exceed.
+    var combined = new AtomicReference<>(Vote.EMPTY);
+    runTasks(
+        chunks,
+        settings.coreCount() + 1,
+        chunk ->
+            account.runChunk(
+                measureChunk.applyAsLong(chunk),
+                () ->
+                    table
+                        .engine()
+                        .voteOnChunk(
+                            base, fetchRows(request, base, buckets, chunk, timer), baseStates)),
+        vote -> combined.updateAndGet(previous -> Vote.combineVotes(List.of(previous, vote))));
+    return requireNonNull(combined.get());
   }
 
   /**
@@ -285,22 +299,31 @@ final class Preparer {
     return new TableEngine.PrepareResult(List.of(), List.of());
   }
 
-  /**
-   * Returns the results of {@code task} in the order of {@code inputs}. The last one runs on the
-   * caller.
-   */
+  /** Returns the results of {@code task} in the order of {@code inputs}. */
   private <T, R> List<R> runTasks(List<T> inputs, int concurrency, Function<T, R> task) {
-    List<CompletableFuture<R>> results = new ArrayList<>();
-    for (T input : inputs) {
+    List<R> results = new ArrayList<>();
+    runTasks(inputs, concurrency, task, results::add);
+    return results;
+  }
+
+  /**
+   * Passes the results of {@code task} to {@code consumer} in the order of {@code inputs}, and
+   * holds at most {@code concurrency} of them. The last task runs on the caller.
+   */
+  private <T, R> void runTasks(
+      List<T> inputs, int concurrency, Function<T, R> task, Consumer<R> consumer) {
+    Queue<CompletableFuture<R>> results = new ArrayDeque<>();
+    for (int index = 0; index < inputs.size(); index++) {
       if (results.size() >= concurrency) {
-        Futures.join(results.get(results.size() - concurrency));
+        consumer.accept(Futures.join(results.remove()));
       }
+      T input = inputs.get(index);
       results.add(
-          results.size() == inputs.size() - 1
+          index == inputs.size() - 1
               ? CompletableFuture.completedFuture(task.apply(input))
               : context.scheduler().submit(() -> task.apply(input)));
     }
-    return results.stream().map(Futures::join).toList();
+    results.forEach(result -> consumer.accept(Futures.join(result)));
   }
 
   private List<Chunk> planChunks(
