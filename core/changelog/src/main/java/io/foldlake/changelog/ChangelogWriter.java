@@ -10,6 +10,7 @@ import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowSizes;
 import io.foldlake.format.TableSchema;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -54,7 +55,6 @@ public final class ChangelogWriter {
   private final Schema arrowSchema;
   private final long snapshotId;
 
-  /** A null struct has a slot in each field of a batch, although it has no bytes in its row. */
   private final long minRowBytes;
 
   private final List<ByteBuffer> content = new ArrayList<>();
@@ -72,8 +72,7 @@ public final class ChangelogWriter {
     this.columns = ChangeColumns.appendChangeColumns(schema.columns());
     this.arrowSchema = ArrowTypes.toArrowSchema(columns, true, Map.of());
     this.snapshotId = snapshotId;
-    this.minRowBytes =
-        Long.BYTES * columns.stream().mapToLong(column -> column.type().countRowSlots() - 1L).sum();
+    this.minRowBytes = RowSizes.computeStructBytes(columns);
     appendBytes(ByteBuffer.wrap(Arrays.copyOf(MAGIC, Long.BYTES)));
     appendHeader(MessageSerializer.serializeMetadata(arrowSchema, IpcOption.DEFAULT));
   }

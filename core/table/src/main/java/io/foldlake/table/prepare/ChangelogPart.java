@@ -2,6 +2,8 @@ package io.foldlake.table.prepare;
 
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowSizes;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.RecordCodec;
@@ -44,6 +46,10 @@ final class ChangelogPart {
 
   private final List<ChangelogFile> files = new ArrayList<>();
   private final UploadQueue uploads = new UploadQueue();
+
+  /** See {@link RowSizes#computeStructBytes}. */
+  private final long structBytes;
+
   private ChangelogWriter writer;
   private int fileFromKey;
   private int nextKey;
@@ -73,6 +79,7 @@ final class ChangelogPart {
     this.epoch = epoch;
     this.incoming = incoming;
     keys = incoming.keys();
+    structBytes = RowSizes.computeStructBytes(schema.columns());
     writer = new ChangelogWriter(schema, snapshotId);
     fileFromKey = fromKey;
     nextKey = fromKey;
@@ -101,9 +108,12 @@ final class ChangelogPart {
     SizeLimits limits = store.getLimits();
     // Steps of equal size give batches of equal size, and no short one at the end.
     int keyCount = toKey - nextKey;
-    maxStepKeyCount =
-        Math.ceilDiv(
-            keyCount, Math.max(1, Math.ceilDiv(keyCount, limits.getChangelogBatchKeyCount())));
+    int keyLimit =
+        Math.clamp(
+            limits.getChangelogBytes() / Math.max(1, 2 * structBytes),
+            1,
+            limits.getChangelogBatchKeyCount());
+    maxStepKeyCount = Math.ceilDiv(keyCount, Math.max(1, Math.ceilDiv(keyCount, keyLimit)));
     stepKeyCount = maxStepKeyCount;
     int fromRow = keys.groupStarts()[nextKey];
     int toRow = keys.groupStarts()[toKey];
@@ -221,14 +231,34 @@ final class ChangelogPart {
     changeCount += stepChangeCount;
     oldRowBytes += oldRows.sizeBytes();
     nextKey = endKey;
+    if (exceedsRowEstimate()) {
+      flushFile();
+      uploads.awaitUploads();
+    }
     return true;
+  }
+
+  /**
+   * Returns whether the open file is larger than the budgets assume from the size of its rows. Each
+   * batch has buffers for all fields of a struct, even if it is null in every row.
+   */
+  private boolean exceedsRowEstimate() {
+    if (structBytes == 0) {
+      return false;
+    }
+    RowBatch rows = incoming.rows().rows();
+    long newRowBytes =
+        rows.getSizeBytes(keys.groupStarts()[fileFromKey], keys.groupStarts()[nextKey]);
+    return writer.getSizeBytes()
+        > 2 * (oldRowBytes + newRowBytes) + store.getLimits().getChangelogBytes() / 8;
   }
 
   /** Returns whether all changes so far are in the open file, and that is cheap to convert. */
   boolean hasOneSmallFile() {
     return files.isEmpty()
         && changeCount > 0
-        && oldRowBytes + incoming.rows().rows().getSizeBytes() <= store.getMaxUnflushedFileBytes();
+        && Math.max(oldRowBytes + incoming.rows().rows().getSizeBytes(), structBytes * changeCount)
+            <= store.getMaxUnflushedFileBytes();
   }
 
   /** Like {@link #flushFile}, for a file that slices name instead of a data file. */
