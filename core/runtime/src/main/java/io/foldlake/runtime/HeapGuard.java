@@ -14,8 +14,18 @@ public final class HeapGuard {
 
   /** The policy of a process. */
   public interface Admission {
-    /** Waits for room, and returns the action that ends a stream's claim. Throws BACKPRESSURE. */
-    Runnable awaitMemory(long sizeBytes, boolean isStream);
+    /** Waits until the heap has room for {@code sizeBytes}. Throws BACKPRESSURE. */
+    void awaitMemory(long sizeBytes);
+
+    /** See {@link HeapGuard#reserveReadMemory}. */
+    default Runnable reserveReadMemory(long peakBytes) {
+      return () -> {};
+    }
+
+    /** See {@link HeapGuard#tryReserveSpareReadMemory}. */
+    default @Nullable Runnable tryReserveSpareReadMemory(long sizeBytes) {
+      return () -> {};
+    }
 
     /**
      * Reserves memory for the calling thread, which runs the result to end that. Throws
@@ -26,7 +36,7 @@ public final class HeapGuard {
     }
   }
 
-  private static volatile Admission admission = (_, _) -> () -> {};
+  private static volatile Admission admission = _ -> {};
 
   private HeapGuard() {}
 
@@ -41,16 +51,25 @@ public final class HeapGuard {
   public static void awaitMemory(long sizeBytes) {
     if (sizeBytes >= MIN_GUARDED_BYTES) {
       NonBlocking.checkBlockingAllowed();
-      admission.awaitMemory(sizeBytes, false);
+      admission.awaitMemory(sizeBytes);
     }
   }
 
   /**
-   * As {@link #awaitMemory}, for any size, since clients decide how many streams are open. Run the
-   * result when the stream ends.
+   * Reserves the peak of a read that lasts, such as a scan, at its entry and at any size, since
+   * clients decide how many run. Any thread runs the result when the read ends. Throws
+   * BACKPRESSURE, or LIMIT_EXCEEDED if the read can never fit.
    */
-  public static Runnable awaitStreamMemory(long sizeBytes) {
-    return admission.awaitMemory(sizeBytes, true);
+  public static Runnable reserveReadMemory(long peakBytes) {
+    return admission.reserveReadMemory(peakBytes);
+  }
+
+  /**
+   * Adds memory that only makes a read faster to its {@link #reserveReadMemory}, without waiting.
+   * Returns null if other reads may need it.
+   */
+  public static @Nullable Runnable tryReserveSpareReadMemory(long sizeBytes) {
+    return admission.tryReserveSpareReadMemory(sizeBytes);
   }
 
   /**

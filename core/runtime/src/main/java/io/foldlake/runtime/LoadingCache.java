@@ -1,10 +1,7 @@
 package io.foldlake.runtime;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadingCache<K, V> {
   private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<K, CompletableFuture<V>> runningLoads = new HashMap<>();
+  private final SharedLoads<K, V> loads = new SharedLoads<>();
   private final long maxWeight;
   private final ToLongFunction<V> weigher;
   private long weight;
@@ -56,36 +53,16 @@ public final class LoadingCache<K, V> {
   }
 
   public V getValue(K key, Supplier<V> loader) {
-    CompletableFuture<V> load;
-    boolean isLoader;
-    synchronized (this) {
-      V value = values.get(key);
-      if (value != null) {
-        return value;
-      }
-      isLoader = !runningLoads.containsKey(key);
-      load = runningLoads.computeIfAbsent(key, _ -> new CompletableFuture<>());
-    }
-    if (isLoader) {
-      runLoad(key, loader, load);
-    }
-    return Futures.join(load);
+    V cached = findValue(key);
+    return cached != null ? cached : loads.loadValue(key, () -> loadValue(key, loader));
   }
 
-  private void runLoad(K key, Supplier<V> loader, CompletableFuture<V> load) {
-    try {
-      V value;
-      try {
-        value = loader.get();
-        putValue(key, value);
-      } finally {
-        synchronized (this) {
-          runningLoads.remove(key);
-        }
-      }
-      load.complete(value);
-    } catch (RuntimeException | Error e) {
-      load.completeExceptionally(e);
+  private V loadValue(K key, Supplier<V> loader) {
+    V value = findValue(key);
+    if (value == null) {
+      value = loader.get();
+      putValue(key, value);
     }
+    return value;
   }
 }

@@ -41,7 +41,6 @@ import io.foldlake.table.prepare.MergedEarlyChunk;
 import io.foldlake.table.prepare.RowMerger;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
-import io.foldlake.table.read.BucketVerifier;
 import io.foldlake.table.read.KeyFailureException;
 import io.foldlake.table.read.PointLookup;
 import io.foldlake.table.read.Tombstones;
@@ -66,9 +65,6 @@ import org.roaringbitmap.RoaringBitmap;
  * result can be discarded at any time. Thread-safe; methods block.
  */
 public final class TableEngine {
-  /** The memory of one verification, which shares no cache with other work. */
-  private static final long VERIFICATION_CACHE_BYTES = 32 << 20;
-
   private final TableObjects objects;
   private final SliceStore sliceStore;
   private final PositionStore positionStore;
@@ -408,18 +404,15 @@ public final class TableEngine {
     return sliceStore.readDataRange(file, offset, length);
   }
 
-  /**
-   * Reads a bucket from the store, bypassing caches, and returns a description of each violation:
-   * unsorted or misplaced keys, two live rows of a key, a wrong live row count, or a merge by key
-   * that differs from the scan.
-   */
+  /** As {@link #verifyBuckets}, for one bucket. */
   public List<String> verifyBucket(TableDefinition definition, BucketState bucket) {
-    TableMemory memory = new TableMemory(VERIFICATION_CACHE_BYTES);
-    return BucketVerifier.verifyBucket(
-        new SliceStore(objects, sliceStore.getLimits(), memory.getSliceCaches()),
-        new PositionStore(objects, memory.getPositionCache()),
-        definition,
-        bucket);
+    return verifyBuckets(definition, List.of(bucket), Integer.MAX_VALUE);
+  }
+
+  /** See {@link TableVerification#verifyBuckets}. */
+  public List<String> verifyBuckets(
+      TableDefinition definition, List<BucketState> buckets, int maxViolationCount) {
+    return TableVerification.verifyBuckets(sliceStore, definition, buckets, maxViolationCount);
   }
 
   /** Returns whether replaced runs stay in memory until the next {@link #planCompactions}. */

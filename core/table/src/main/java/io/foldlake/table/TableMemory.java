@@ -6,6 +6,7 @@ import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.files.BoundedCache;
+import io.foldlake.table.files.FileConversions;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.positions.DeletedPositions;
@@ -50,7 +51,8 @@ public final class TableMemory {
             new BoundedCache<>(
                 CONVERTED_FILE_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED),
             new BoundedCache<>(DICTIONARY_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
-            pageCacheFactory.apply(PAGE_PERCENT * percentBytes));
+            pageCacheFactory.apply(PAGE_PERCENT * percentBytes),
+            new FileConversions(capacityBytes / 6));
     positions =
         new BoundedCache<>(
             POSITION_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED);

@@ -44,9 +44,7 @@ final class CommitFailureTest {
     HeapGuard.setAdmission(
         new HeapGuard.Admission() {
           @Override
-          public Runnable awaitMemory(long sizeBytes, boolean isStream) {
-            return () -> {};
-          }
+          public void awaitMemory(long sizeBytes) {}
 
           @Override
           public Runnable reserveMemory(long peakBytes) {
@@ -57,7 +55,7 @@ final class CommitFailureTest {
     try {
       assertThat(findFailedCommits(createCommits(0, 20))).containsExactly(7);
     } finally {
-      HeapGuard.setAdmission((_, _) -> () -> {});
+      HeapGuard.setAdmission(_ -> {});
     }
   }
 

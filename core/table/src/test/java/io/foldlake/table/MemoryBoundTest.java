@@ -84,9 +84,7 @@ final class MemoryBoundTest {
     HeapGuard.setAdmission(
         new HeapGuard.Admission() {
           @Override
-          public Runnable awaitMemory(long sizeBytes, boolean isStream) {
-            return () -> {};
-          }
+          public void awaitMemory(long sizeBytes) {}
 
           @Override
           public Runnable reserveMemory(long peakBytes) {
@@ -100,7 +98,7 @@ final class MemoryBoundTest {
       List<Write> deletes = IntStream.range(0, 800).mapToObj(key -> new Write(key, null)).toList();
       attempt = wideTable.prepareAttempt(wideEngine, List.of(deletes), 1, 1000);
     } finally {
-      HeapGuard.setAdmission((_, _) -> () -> {});
+      HeapGuard.setAdmission(_ -> {});
     }
     assertThat(storedFileCounts).containsExactly(1, 1, 1, 1);
     assertThat(wideTable.publishAttempt(attempt)).hasSize(800);

@@ -4,11 +4,13 @@ import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** An in-memory store that lets a test act on, or fail, each write and read. */
 final class ObservedStore implements ObjectStore {
   private final ObjectStore objects = TestStores.createStore();
+  final AtomicLong readBytes = new AtomicLong();
   volatile Consumer<String> putListener = name -> {};
   volatile Consumer<String> readListener = name -> {};
 
@@ -21,6 +23,7 @@ final class ObservedStore implements ObjectStore {
   @Override
   public ByteBuffer readRange(String name, long offset, int length) {
     readListener.accept(name);
+    readBytes.addAndGet(length);
     // A nonzero array offset, as the network gives it.
     return ByteBuffer.allocate(length + 3)
         .position(3)

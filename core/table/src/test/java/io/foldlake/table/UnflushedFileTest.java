@@ -18,7 +18,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +103,60 @@ class UnflushedFileTest {
         .filteredOn(name -> name.endsWith(".changelog"))
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  /** Returns the number of reads that start while all lookups of the cold node are waiting. */
+  private int countConcurrentReads(long memoryBytes, List<Slice> slices) throws Exception {
+    TableEngine engine = createEngine(memoryBytes);
+    var readCount = new AtomicInteger();
+    var gate = new CompletableFuture<Boolean>();
+    table.store.readListener =
+        _ -> {
+          readCount.incrementAndGet();
+          gate.join();
+        };
+    List<Thread> threads =
+        slices.stream()
+            .map(slice -> Thread.ofPlatform().start(() -> engine.openDataFile(slice.file())))
+            .toList();
+    while (threads.stream().anyMatch(thread -> thread.getState() != Thread.State.WAITING)) {
+      Thread.sleep(10);
+    }
+    int concurrentCount = readCount.get();
+    gate.complete(true);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    table.checkReads(engine, table.getHead());
+    return concurrentCount;
+  }
+
+  @Test
+  void concurrentReadersShareOneConversion() throws Exception {
+    commitEveryKindOfChange();
+    assertThat(countConcurrentReads(64 << 20, Collections.nCopies(8, listSlices().getLast())))
+        .isOne();
+  }
+
+  @Test
+  void conversionsOfSmallFilesWaitForMemoryBeforeTheyRead() throws Exception {
+    commitEveryKindOfChange();
+    assertThat(listSlices()).hasSize(2).allMatch(slice -> slice.file().isChangelog());
+    assertThat(countConcurrentReads(0, listSlices())).isOne();
+  }
+
+  @Test
+  void aVerificationConvertsAFileOnceForAllItsBuckets() {
+    var shared = new ModelTable(KeyShape.INT64, 2000, 64, 32);
+    var engine =
+        new TableEngine(
+            ModelTable.TABLE_ID, shared.store, new TableMemory(1 << 30), new SeededScheduler(1));
+    shared.commitWrites(
+        engine, IntStream.range(0, 2000).mapToObj(key -> put(key, key)).toArray(Write[]::new));
+    List<String> readNames = new ArrayList<>();
+    shared.store.readListener = readNames::add;
+    assertThat(engine.verifyBuckets(shared.definition, shared.getHead().buckets(), 10)).isEmpty();
+    assertThat(readNames).singleElement().asString().endsWith(".changelog");
   }
 
   @Test

@@ -4,15 +4,15 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.HeapGuard;
+import io.foldlake.runtime.MemoryBudget;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks the caches while the heap is nearly full, and holds back large allocations that would
@@ -47,12 +47,13 @@ final class HeapGovernor implements HeapGuard.Admission {
   /** Reservations share this part of the heap. A larger one is the only one while it lasts. */
   private static final int RESERVATION_HEAP_DIVISOR = 6;
 
+  private static final int READ_HEAP_DIVISOR = 3;
+
   /** A request that competes with no other can use the reserve, except this share of the heap. */
   private static final int MIN_FREE_HEAP_DIVISOR = 8;
 
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
   /** The heap, which tests replace. */
   interface Heap {
@@ -70,7 +71,7 @@ final class HeapGovernor implements HeapGuard.Admission {
   private final Scheduler scheduler;
   private final DoubleConsumer cacheResizer;
   private final ArrayDeque<Grant> grants = new ArrayDeque<>();
-  private final List<Grant> openStreams = new ArrayList<>();
+  private final MemoryBudget readBudget;
   private final ByteSemaphore reservationBudget;
   private final Map<Thread, Long> reservedBytesByThread = new ConcurrentHashMap<>();
   private double cacheFraction = 1;
@@ -83,6 +84,9 @@ final class HeapGovernor implements HeapGuard.Admission {
     this.scheduler = scheduler;
     this.cacheResizer = cacheResizer;
     reservationBudget = new ByteSemaphore(heap.getCapacityBytes() / RESERVATION_HEAP_DIVISOR);
+    readBudget =
+        new MemoryBudget(
+            "scans and verifications", heap.getCapacityBytes() / READ_HEAP_DIVISOR, scheduler);
     lastCollectionNanos = scheduler.getNanoTime() - COLLECTION_INTERVAL_NANOS;
   }
 
@@ -103,15 +107,40 @@ final class HeapGovernor implements HeapGuard.Admission {
   }
 
   @Override
-  public Runnable awaitMemory(long sizeBytes, boolean isStream) {
-    if (COPY_COUNT * sizeBytes <= reservedBytesByThread.getOrDefault(Thread.currentThread(), -1L)) {
-      return () -> {};
+  public void awaitMemory(long sizeBytes) {
+    if (COPY_COUNT * sizeBytes > reservedBytesByThread.getOrDefault(Thread.currentThread(), -1L)) {
+      // The largest request must be able to pass on an otherwise empty heap.
+      awaitGrant(
+          Math.max(sizeBytes, Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3)),
+          false);
     }
-    // The largest request must be able to pass on an otherwise empty heap.
-    long neededBytes =
-        Math.max(sizeBytes, Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3));
-    return awaitGrant(
-        isStream ? Math.min(neededBytes, heap.getCapacityBytes() / 3) : neededBytes, isStream);
+  }
+
+  @Override
+  public Runnable reserveReadMemory(long peakBytes) {
+    if (peakBytes > heap.getCapacityBytes() - getMinFreeBytes()) {
+      throw FoldlakeException.limitExceeded(
+          "the read needs size_bytes=%d, which a heap of capacity_bytes=%d cannot hold; read fewer columns, or raise --memory",
+          peakBytes, heap.getCapacityBytes());
+    }
+    MemoryBudget.Reservation reservation = readBudget.reserveBytes(peakBytes);
+    try {
+      Runnable grantRelease =
+          awaitGrant(Math.min(peakBytes, heap.getCapacityBytes() / READ_HEAP_DIVISOR), true);
+      return () -> {
+        grantRelease.run();
+        reservation.close();
+      };
+    } catch (RuntimeException e) {
+      reservation.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public @Nullable Runnable tryReserveSpareReadMemory(long sizeBytes) {
+    MemoryBudget.Reservation reservation = readBudget.tryReserveSpareBytes(sizeBytes);
+    return reservation == null ? null : reservation::close;
   }
 
   @Override
@@ -162,7 +191,7 @@ final class HeapGovernor implements HeapGuard.Admission {
       if (tryGrant(grant)) {
         return () -> removeGrant(grant);
       }
-      if (scheduler.getNanoTime() - startNanos > ADMISSION_TIMEOUT.toNanos()) {
+      if (scheduler.getNanoTime() - startNanos > MemoryBudget.ADMISSION_TIMEOUT.toNanos()) {
         throw createRefusal(neededBytes);
       }
       if (shouldCollect(grant)) {
@@ -179,20 +208,11 @@ final class HeapGovernor implements HeapGuard.Admission {
   private synchronized boolean tryGrant(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
     grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
-    if (!hasRoom(requested, sumBytes(grants)) || exceedsStreamShare(requested)) {
+    if (!hasRoom(requested, sumBytes(grants))) {
       return false;
     }
     grants.add(requested);
-    if (requested.isStream) {
-      openStreams.add(requested);
-    }
     return true;
-  }
-
-  /** A stream's memory rises and falls, so streams also have a fixed share of the heap. */
-  private boolean exceedsStreamShare(Grant requested) {
-    return requested.isStream
-        && requested.sizeBytes + sumBytes(openStreams) > heap.getCapacityBytes() / 3;
   }
 
   private static long sumBytes(Collection<Grant> grants) {
@@ -201,15 +221,12 @@ final class HeapGovernor implements HeapGuard.Admission {
 
   private synchronized void removeGrant(Grant grant) {
     grants.remove(grant);
-    openStreams.remove(grant);
   }
 
   /** Garbage stays while every task waits, since only allocation starts a collection. */
   private synchronized boolean shouldCollect(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
-    if (hasRoom(requested, 0)
-        || exceedsStreamShare(requested)
-        || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
+    if (hasRoom(requested, 0) || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
       return false;
     }
     lastCollectionNanos = nowNanos;

@@ -66,25 +66,31 @@ class HeapGovernorTest {
   @Test
   void collectsGarbageToAdmitALargeRead() {
     garbageBytes = 900 * MIB;
-    governor.awaitMemory(32 * MIB, true);
+    governor.reserveReadMemory(3 * 32 * MIB);
     assertThat(garbageBytes).isZero();
   }
 
   @Test
   void admitsAnOrdinaryScanWithoutACollection() {
     garbageBytes = 900 * MIB;
-    governor.awaitMemory(8 * MIB, true);
+    governor.reserveReadMemory(3 * 8 * MIB);
     assertThat(garbageBytes).isEqualTo(900 * MIB);
   }
 
   @Test
   void refusesAStreamWhileOpenOnesHoldTheirShare() {
-    governor.awaitMemory(100 * MIB, true).run();
-    governor.awaitMemory(100 * MIB, true);
-    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB, true))
+    governor.reserveReadMemory(3 * 100 * MIB).run();
+    governor.reserveReadMemory(3 * 100 * MIB);
+    assertThatThrownBy(() -> governor.reserveReadMemory(3 * 32 * MIB))
         .isInstanceOfSatisfying(
             FoldlakeException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BACKPRESSURE));
+  }
+
+  @Test
+  void refusesAReadThatCanNeverFit() {
+    assertThatThrownBy(() -> governor.reserveReadMemory(900 * MIB))
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
   }
 
   @Test

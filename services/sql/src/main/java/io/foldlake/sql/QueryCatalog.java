@@ -9,10 +9,12 @@ import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +30,16 @@ final class QueryCatalog implements AutoCloseable {
 
   private record SnapshotKey(String tableId, long snapshotId) {}
 
+  /** What the query keeps of a snapshot that is not the latest of its table. */
+  private record PinnedSnapshot(TableDefinition definition, long rowCount, Runnable unpin) {}
+
   private final TableCatalog service;
   private final ChangelogAccess changelogs;
   private final SqlCounters counters;
   private final Map<String, BoundTable> tables = new HashMap<>();
   private final Map<String, BoundTable> tablesById = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
+  private final Map<SnapshotKey, PinnedSnapshot> pins = new HashMap<>();
   private @Nullable Long fixedTimeMillis;
   private boolean isClosed;
 
@@ -145,10 +151,43 @@ final class QueryCatalog implements AutoCloseable {
   }
 
   /** Returns a reader that keeps its snapshot from expiring until the query ends. */
-  synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
+  private SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
     checkOpen();
     return readers.computeIfAbsent(
         new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
+  }
+
+  /**
+   * Calls {@code action} with a snapshot of the query. One that is not the latest of its table is
+   * in memory only meanwhile, since a query can name hundreds.
+   */
+  <T> T readSnapshot(TableHandle table, long snapshotId, Function<Snapshot, T> action) {
+    SnapshotReader openReader;
+    synchronized (this) {
+      checkOpen();
+      openReader = readers.get(new SnapshotKey(table.getTableId(), snapshotId));
+    }
+    if (openReader != null) {
+      return action.apply(openReader.getSnapshot());
+    }
+    try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+      return action.apply(reader.getSnapshot());
+    }
+  }
+
+  /** Keeps a snapshot from expiring until the query ends. */
+  private synchronized PinnedSnapshot pinSnapshot(TableHandle table, long snapshotId) {
+    return pins.computeIfAbsent(
+        new SnapshotKey(table.getTableId(), snapshotId),
+        _ ->
+            readSnapshot(
+                table,
+                snapshotId,
+                snapshot ->
+                    new PinnedSnapshot(
+                        snapshot.getDefinition(),
+                        snapshot.countLiveRows(),
+                        table.pinSnapshot(snapshotId))));
   }
 
   /**
@@ -201,12 +240,14 @@ final class QueryCatalog implements AutoCloseable {
         if (function == TableFunction.AT_SNAPSHOT && arguments.get(1) != null) {
           state.checkPosition(tableId, snapshotId);
         }
-        Snapshot snapshot =
-            snapshotId == latestId
-                ? table.snapshot()
-                : openSnapshot(table.handle(), snapshotId).getSnapshot();
+        if (snapshotId == latestId) {
+          Snapshot latest = table.snapshot();
+          yield new SnapshotSource(
+              this, table.handle(), latest.getDefinition(), snapshotId, latest.countLiveRows());
+        }
+        PinnedSnapshot pinned = pinSnapshot(table.handle(), snapshotId);
         yield new SnapshotSource(
-            this, table.handle(), snapshot.getDefinition(), snapshotId, snapshot.countLiveRows());
+            this, table.handle(), pinned.definition(), snapshotId, pinned.rowCount());
       }
     };
   }
@@ -281,5 +322,7 @@ final class QueryCatalog implements AutoCloseable {
   public synchronized void close() {
     isClosed = true;
     readers.values().forEach(SnapshotReader::close);
+    pins.values().forEach(pinned -> pinned.unpin().run());
+    pins.clear();
   }
 }

@@ -53,9 +53,11 @@ record SnapshotSource(
   @Override
   public List<Split> createSplits(ScanPlan plan) {
     RowBatch keys = findKeys(plan.filters());
-    Snapshot snapshot = catalog.openSnapshot(table, snapshotId).getSnapshot();
     if (keys != null) {
-      int keysPerSplit = keys.rowCount() == 1 ? 1 : computeKeysPerSplit(snapshot);
+      int keysPerSplit =
+          keys.rowCount() == 1
+              ? 1
+              : catalog.readSnapshot(table, snapshotId, SnapshotSource::computeKeysPerSplit);
       return IntStream.range(0, Math.ceilDiv(keys.rowCount(), keysPerSplit))
           .mapToObj(index ->
               keys.sliceRows(
@@ -69,7 +71,12 @@ record SnapshotSource(
     // A second stream overlaps the reads from disk, but would have groups or first rows of its own.
     int streamCount = plan.hasGrowingState() ? coreCount : 2 * coreCount;
     return Collections.nCopies(
-        coreCount, new OwnerSplit(() -> table.startPlan(head, snapshot, plan, streamCount)));
+        coreCount,
+        new OwnerSplit(() ->
+            catalog.readSnapshot(
+                table,
+                snapshotId,
+                snapshot -> table.startPlan(head, snapshot, plan, streamCount))));
   }
 
   /** A lookup returns whole rows. */

@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,11 @@ final class BlockSource {
   private final BlockStore store;
   private boolean shouldCache;
   private final Consumer<BitSet> planner;
+
+  /** The blocks from {@link #firstHeldIndex} on. A scan has a source for each of its columns. */
   private @Nullable Block @Nullable [] heldBlocks;
+
+  private int firstHeldIndex;
 
   /** {@code planner} sets the indexes of the blocks to load on a miss. */
   BlockSource(BlockStore store, boolean shouldCache, Consumer<BitSet> planner) {
@@ -45,23 +50,33 @@ final class BlockSource {
     return (DataPage) getBlock(index);
   }
 
+  private @Nullable Block findHeldBlock(int index) {
+    int offset = index - firstHeldIndex;
+    return heldBlocks == null || offset < 0 || offset >= heldBlocks.length
+        ? null
+        : heldBlocks[offset];
+  }
+
   private Block getMissingBlock(int index) {
-    @Nullable Block[] previous = heldBlocks;
-    Block held = previous == null ? null : previous[index];
+    Block held = findHeldBlock(index);
     if (held != null) {
       return held;
     }
     BitSet indexes = new BitSet();
     indexes.set(index);
     planner.accept(indexes);
-    @Nullable Block[] blocks = new Block[store.directory.getBlockCount()];
+    @Nullable Block[] blocks = new Block[indexes.length()];
     for (int next = indexes.nextSetBit(0);
-        previous != null && next >= 0;
+        heldBlocks != null && next >= 0;
         next = indexes.nextSetBit(next + 1)) {
-      blocks[next] = previous[next];
+      blocks[next] = findHeldBlock(next);
     }
+    // The other held blocks are released before the read.
     heldBlocks = blocks;
+    firstHeldIndex = 0;
     store.loadBlocks(indexes, blocks, shouldCache);
+    firstHeldIndex = indexes.nextSetBit(0);
+    heldBlocks = Arrays.copyOfRange(blocks, firstHeldIndex, blocks.length);
     return requireNonNull(blocks[index]);
   }
 }

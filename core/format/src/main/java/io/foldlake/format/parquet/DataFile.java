@@ -115,6 +115,12 @@ public final class DataFile {
         (reader, indexes) -> reader.planReadAhead(readAheadEnd, indexes));
   }
 
+  /** Returns the {@link RowReader#limitReadAhead} of readers that each read one of the columns. */
+  public int countReadAheadRows(List<ColumnDefinition> columns) {
+    return RowReader.countReadAheadRows(
+        store.directory, new Projection(store, columns).getStoredColumns());
+  }
+
   /** Returns the rows {@code rows[from, to)}, in that order; ascending rows are fastest. */
   public RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to) {
     return gatherRows(columns, RowEncoder.NONE, rows, from, to);

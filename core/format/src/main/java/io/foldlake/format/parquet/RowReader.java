@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads row ranges of chosen columns, with read-ahead when the ranges ascend. Not thread-safe. */
 public final class RowReader {
-  /** A merge has up to 20 readers and a scan 4, so a heap below 1 GiB reads less ahead. */
-  private static final int READ_AHEAD_BYTES =
+  /** What one operation reads ahead in all its columns. A heap below 1 GiB reads less ahead. */
+  public static final int READ_AHEAD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 2 << 20);
 
   private static final int MIN_UNCACHED_ROW_COUNT = 2048;
@@ -31,6 +31,7 @@ public final class RowReader {
   private final Projection tombstoneProjection;
   private final BlockSource blocks;
   private boolean readsTombstones;
+  private int maxReadAheadRowCount = Integer.MAX_VALUE;
   private int fromRow;
   private int toRow;
 
@@ -57,6 +58,11 @@ public final class RowReader {
     directory = store.directory;
     tombstoneProjection = new Projection(store, List.of(DataFile.TOMBSTONE_COLUMN));
     blocks = new BlockSource(store, shouldCache, indexes -> planner.accept(this, indexes));
+  }
+
+  /** Limits the read-ahead of a reader that shares {@link #READ_AHEAD_BYTES} with others. */
+  public void limitReadAhead(int rowCount) {
+    maxReadAheadRowCount = rowCount;
   }
 
   /** Returns the rows {@code [fromRow, toRow)}. */
@@ -184,6 +190,16 @@ public final class RowReader {
     if (readsTombstones) {
       columns.addAll(tombstoneProjection.getStoredColumns());
     }
+    long readAheadEnd =
+        (long) fromRow + Math.min(maxReadAheadRowCount, countReadAheadRows(directory, columns));
+    int plannedEnd = (int) Math.max(toRow, Math.min(endRow, readAheadEnd));
+    for (ColumnLayout column : columns) {
+      column.addBlocks(fromRow, plannedEnd, indexes);
+    }
+  }
+
+  /** Returns the number of rows whose pages of {@code columns} fill the read-ahead size. */
+  static int countReadAheadRows(FileDirectory directory, List<ColumnLayout> columns) {
     int[] blockOffsets = directory.blockOffsets();
     long storedBytes = 1;
     for (ColumnLayout column : columns) {
@@ -193,11 +209,8 @@ public final class RowReader {
               * (blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
                   - blockOffsets[column.firstPageBlock()]);
     }
-    long readAheadEnd = fromRow + (long) READ_AHEAD_BYTES * directory.rowCount() / storedBytes;
-    int plannedEnd = (int) Math.max(toRow, Math.min(endRow, readAheadEnd));
-    for (ColumnLayout column : columns) {
-      column.addBlocks(fromRow, plannedEnd, indexes);
-    }
+    return Math.clamp(
+        (long) READ_AHEAD_BYTES * directory.rowCount() / storedBytes, 0, directory.rowCount());
   }
 
   private Column decodeColumn(ColumnLayout layout) {

@@ -29,14 +29,14 @@ class MemoryRefusalTest {
         DataFileWriter.writeFile(
             new TableSchema(COLUMNS, List.of(0)), List.of(new ChangeBatch(rows, new BitSet())));
     DataFile file = new MemoryFile(encoded).openFile(new PageCache(1 << 20));
-    HeapGuard.setAdmission((_, _) -> {
+    HeapGuard.setAdmission(_ -> {
       throw new FoldlakeException(ErrorCode.BACKPRESSURE, "injected refusal");
     });
     try {
       assertThatThrownBy(() -> file.createReader(COLUMNS, 1, false).readRows(0, 1))
           .hasMessage("BACKPRESSURE: injected refusal");
     } finally {
-      HeapGuard.setAdmission((_, _) -> () -> {});
+      HeapGuard.setAdmission(_ -> {});
     }
     assertThat(file.createReader(COLUMNS, 1, false).readRows(0, 1).isSameRow(0, rows, 0)).isTrue();
   }

@@ -36,13 +36,38 @@ public final class SliceReader {
     }
   }
 
+  private static final int KEY_READ_AHEAD_BATCH_COUNT = 4;
+
   private final SliceStore store;
   private final TableSchema schema;
   private final Slice slice;
+  private final boolean readsOnlyKeys;
+  private final int batchRowCount;
   private @Nullable RowReader reader;
   private int nextRow;
 
   public SliceReader(SliceStore store, TableSchema schema, Slice slice) {
+    this(store, schema, slice, false, store.getBatchRowCount(schema, slice));
+  }
+
+  /**
+   * Returns a reader that holds only keys, and shares the size of one batch with the others of
+   * {@code readerCount}.
+   */
+  public static SliceReader createKeyReader(
+      SliceStore store, TableSchema schema, Slice slice, int readerCount) {
+    return new SliceReader(
+        store,
+        schema,
+        slice,
+        true,
+        Math.ceilDiv(store.getBatchRowCount(schema, slice), readerCount));
+  }
+
+  private SliceReader(
+      SliceStore store, TableSchema schema, Slice slice, boolean readsOnlyKeys, int batchRowCount) {
+    this.readsOnlyKeys = readsOnlyKeys;
+    this.batchRowCount = batchRowCount;
     this.store = store;
     this.schema = schema;
     this.slice = slice;
@@ -55,7 +80,7 @@ public final class SliceReader {
     }
     // A merge has a reader for each run, and cannot hold a large row of each.
     long meanRowBytes = slice.decodedBytes() / slice.rowCount();
-    boolean hasLargeRows = meanRowBytes > store.getLimits().getBatchBytes();
+    boolean defersValues = readsOnlyKeys || meanRowBytes > store.getLimits().getBatchBytes();
     if (reader == null) {
       ResidentFile resident = store.findResidentFile(schema, slice);
       if (resident != null) {
@@ -73,21 +98,24 @@ public final class SliceReader {
           store
               .openFile(slice.file())
               .createReader(
-                  hasLargeRows ? schema.getKeyColumns() : schema.columns(),
-                  hasLargeRows ? RowEncoder.NONE : store.getDictionaries().getEncoder(schema),
+                  defersValues ? schema.getKeyColumns() : schema.columns(),
+                  defersValues ? RowEncoder.NONE : store.getDictionaries().getEncoder(schema),
                   slice.firstRow() + slice.rowCount(),
                   false);
+      if (readsOnlyKeys) {
+        reader.limitReadAhead(KEY_READ_AHEAD_BATCH_COUNT * batchRowCount);
+      }
     }
     int firstRow = nextRow;
-    nextRow = Math.min(slice.rowCount(), firstRow + store.getBatchRowCount(schema, slice));
+    nextRow = Math.min(slice.rowCount(), firstRow + batchRowCount);
     int fromRow = slice.firstRow() + firstRow;
     int toRow = slice.firstRow() + nextRow;
     RowBatch rows = reader.readRows(fromRow, toRow);
     return new Batch(
         firstRow,
-        hasLargeRows ? () -> readLargeRows(fromRow, toRow, meanRowBytes) : () -> rows,
-        hasLargeRows ? meanRowBytes : rows.getSizeBytes(),
-        KeyColumn.encodeKeys(schema, hasLargeRows ? rows : rows.selectColumns(schema.keyIndexes())),
+        defersValues ? () -> readLargeRows(fromRow, toRow, meanRowBytes) : () -> rows,
+        defersValues ? meanRowBytes : rows.getSizeBytes(),
+        KeyColumn.encodeKeys(schema, defersValues ? rows : rows.selectColumns(schema.keyIndexes())),
         reader.readTombstones(fromRow, toRow),
         0,
         rows.rowCount());

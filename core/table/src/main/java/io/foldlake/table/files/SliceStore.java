@@ -6,7 +6,6 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.EncodedFile;
 import io.foldlake.format.parquet.PageCache;
-import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
@@ -26,7 +25,8 @@ public final class SliceStore {
       BoundedCache<ObjectRef, DataFile> openFiles,
       BoundedCache<ObjectRef, EncodedFile> convertedFiles,
       BoundedCache<TableDictionaries, TableDictionaries.Entry> encoders,
-      PageCache pages) {}
+      PageCache pages,
+      FileConversions conversions) {}
 
   private final TableObjects objects;
   private final SizeLimits limits;
@@ -38,6 +38,20 @@ public final class SliceStore {
     this.limits = limits;
     this.caches = caches;
     dictionaries = new TableDictionaries(caches.encoders(), limits);
+  }
+
+  /** Returns a store with other caches, whose conversions count in this node's budget. */
+  public SliceStore withCaches(Caches other) {
+    return new SliceStore(
+        objects,
+        limits,
+        new Caches(
+            other.residentFiles(),
+            other.openFiles(),
+            other.convertedFiles(),
+            other.encoders(),
+            other.pages(),
+            caches.conversions()));
   }
 
   public TableDictionaries getDictionaries() {
@@ -188,12 +202,9 @@ public final class SliceStore {
 
   private EncodedFile convertFile(ObjectRef file) {
     EncodedFile converted = caches.convertedFiles().getValue(file);
-    if (converted == null) {
-      NonBlocking.checkBlockingAllowed();
-      converted = UnflushedFile.convertToDataFile(objects.readRange(file, 0, file.sizeBytes()));
-      caches.convertedFiles().putValue(this, file, converted, converted.sizeBytes());
-    }
-    return converted;
+    return converted != null
+        ? converted
+        : caches.conversions().convertFile(objects, file, caches.convertedFiles(), this);
   }
 
   private RangeReader createReader(ObjectRef file) {

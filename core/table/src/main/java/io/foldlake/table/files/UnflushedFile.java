@@ -4,13 +4,13 @@ import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.ChangelogReader;
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFileWriter;
 import io.foldlake.format.parquet.EncodedFile;
-import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.RecordCodec;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -25,16 +25,24 @@ import java.util.stream.IntStream;
  * docs/formats/changelog-file.md and journal/unflushed-files.md.
  */
 final class UnflushedFile {
-  /** The peak heap of a conversion in units of the stored size. */
-  private static final int CONVERSION_MEMORY_FACTOR = 8;
-
   private UnflushedFile() {}
 
+  /** Returns about the size of all changes in memory, without decoding them. */
+  static long estimateDecodedBytes(ChangelogReader reader) {
+    List<ColumnDefinition> columns = readSchema(reader).columns();
+    return IntStream.range(0, reader.getBatchCount())
+        .mapToObj(reader::readBatch)
+        .mapToLong(batch -> columns.stream().mapToLong(batch::estimateDecodedBytes).sum())
+        .sum();
+  }
+
+  private static TableSchema readSchema(ChangelogReader reader) {
+    return RecordCodec.decodeRecord(reader.getTableSchema(), TableSchema.class);
+  }
+
   /** Returns the new rows as a data file in one buffer. Every node gets the same bytes. */
-  static EncodedFile convertToDataFile(ByteBuffer changelog) {
-    HeapGuard.awaitMemory((long) CONVERSION_MEMORY_FACTOR * changelog.remaining());
-    ChangelogReader reader = ChangelogReader.wrapFile(changelog);
-    TableSchema schema = RecordCodec.decodeRecord(reader.getTableSchema(), TableSchema.class);
+  static EncodedFile convertToDataFile(ChangelogReader reader) {
+    TableSchema schema = readSchema(reader);
     List<RowBatch> batches = new ArrayList<>();
     var kinds = new ByteArrayOutputStream();
     for (int index = 0; index < reader.getBatchCount(); index++) {

@@ -66,15 +66,25 @@ public record BucketState(
    * Returns the difference of {@link #estimateHeapBytes} from that of {@code previous}. It skips
    * the oldest runs while both states share them, which is usually all but one.
    */
-  @SuppressWarnings("ReferenceEquality")
   public long estimateGrowthBytes(BucketState previous) {
-    int maxSharedCount = Math.min(runs.size(), previous.runs.size());
+    int sharedCount = countSharedRuns(previous);
+    return estimateHeapBytes(sharedCount) - previous.estimateHeapBytes(sharedCount);
+  }
+
+  /** Returns at least the heap that this state holds in addition to {@code other}. */
+  @SuppressWarnings("ReferenceEquality")
+  public long estimateUnsharedBytes(BucketState other) {
+    return this == other ? 0 : estimateHeapBytes(countSharedRuns(other));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int countSharedRuns(BucketState other) {
+    int maxSharedCount = Math.min(runs.size(), other.runs.size());
     int sharedCount = 0;
-    while (sharedCount < maxSharedCount
-        && runs.get(sharedCount) == previous.runs.get(sharedCount)) {
+    while (sharedCount < maxSharedCount && runs.get(sharedCount) == other.runs.get(sharedCount)) {
       sharedCount++;
     }
-    return estimateHeapBytes(sharedCount) - previous.estimateHeapBytes(sharedCount);
+    return sharedCount;
   }
 
   private long estimateHeapBytes(int firstRunIndex) {

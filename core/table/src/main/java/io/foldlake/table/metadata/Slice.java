@@ -50,6 +50,11 @@ public record Slice(
         null);
   }
 
+  /** Returns about the size in memory of the rows of all slices of the file. */
+  public long estimateFileBytes() {
+    return decodedBytes * fileRowCount / Math.max(1, rowCount);
+  }
+
   public boolean hasForeignRows() {
     return ownRange != null;
   }

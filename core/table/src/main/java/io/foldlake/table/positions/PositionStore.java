@@ -1,5 +1,6 @@
 package io.foldlake.table.positions;
 
+import io.foldlake.runtime.SharedLoads;
 import io.foldlake.table.files.BoundedCache;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.files.TableObjects;
@@ -17,6 +18,7 @@ public final class PositionStore {
   /** The heap that a map entry and a small bitmap take beyond their serialized size. */
   private static final int TARGET_OVERHEAD_BYTES = 320;
 
+  private final SharedLoads<PositionList, DeletedPositions> loads = new SharedLoads<>();
   private final TableObjects objects;
   private final BoundedCache<PositionList, DeletedPositions> cache;
 
@@ -47,12 +49,20 @@ public final class PositionStore {
         iteration -> {
           int index = missingIndexes.get(iteration);
           PositionList list = lists.get(index);
-          positions[index] =
-              PositionCodec.decodePositions(
-                  objects.readRange(list.file(), list.offset(), list.length()), list);
-          cachePositions(list, positions[index]);
+          positions[index] = loads.loadValue(list, () -> readPositions(list));
         });
     return Arrays.asList(positions);
+  }
+
+  private DeletedPositions readPositions(PositionList list) {
+    DeletedPositions positions = cache.getValue(list);
+    if (positions == null) {
+      positions =
+          PositionCodec.decodePositions(
+              objects.readRange(list.file(), list.offset(), list.length()), list);
+      cachePositions(list, positions);
+    }
+    return positions;
   }
 
   /**

@@ -2,8 +2,10 @@ package io.foldlake.table.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowSizes;
 import io.foldlake.format.StringNumbering;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceId;
@@ -14,6 +16,7 @@ import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ public final class BucketScan implements Iterator<RowBatch> {
   private final SliceStore store;
   private final TableSchema schema;
   private final List<Integer> columnIndexes;
+  private final long structBytes;
   private List<ColumnFilter> filters;
   private final List<DeletedPositions> positions;
   private final List<Slice> slices = new ArrayList<>();
@@ -52,9 +56,20 @@ public final class BucketScan implements Iterator<RowBatch> {
     this.schema = schema;
     this.columnIndexes = columnIndexes;
     this.filters = filters;
+    structBytes =
+        RowSizes.computeStructBytes(columnIndexes.stream().map(schema.columns()::get).toList());
     positions = positionStore.loadPositions(bucket.runs());
     // Young runs come first: they are in memory now, and their files are the first to expire.
     bucket.runs().reversed().forEach(run -> slices.addAll(run.slices()));
+  }
+
+  /** Returns the distinct columns that a scan decodes. */
+  public static List<ColumnDefinition> listReadColumns(
+      TableSchema schema, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    BitSet indexes = new BitSet();
+    columnIndexes.forEach(indexes::set);
+    filters.forEach(filter -> indexes.set(schema.getColumnIndex(filter.column().name())));
+    return indexes.stream().mapToObj(schema.columns()::get).toList();
   }
 
   /**
@@ -118,7 +133,7 @@ public final class BucketScan implements Iterator<RowBatch> {
       }
       batches.add(batch);
       rowCount += batch.rowCount();
-      sizeBytes += batch.getSizeBytes();
+      sizeBytes += RowSizes.measureRows(batch, structBytes);
       // The numberings grow by the strings of each batch, which its size does not show.
       if (!numberings.isEmpty()) {
         break;
@@ -154,7 +169,11 @@ public final class BucketScan implements Iterator<RowBatch> {
               new DeletionVector(deletedRows),
               columnIndexes,
               filters,
-              skippedRowCount);
+              skippedRowCount,
+              Math.clamp(
+                  store.getLimits().getBatchBytes() / Math.max(1, structBytes),
+                  1,
+                  Integer.MAX_VALUE));
       skippedRowCount = 0;
       nextSliceRow += slice.rowCount();
       nextSliceIndex++;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
+import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.RowReader;
 import io.foldlake.table.files.KeyBounds;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceKeys;
@@ -12,6 +14,7 @@ import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.HashRange;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
@@ -47,6 +50,22 @@ public final class BucketVerifier {
     this.definition = definition;
     this.bucket = bucket;
     positions = positionStore.loadPositions(bucket.runs());
+  }
+
+  /** Returns the most heap that the verification of one of {@code buckets} holds. */
+  public static long estimatePeakBytes(TableSchema schema, List<BucketState> buckets) {
+    var values = new ReaderMemory(schema.columns());
+    var keys = new ReaderMemory(schema.getKeyColumns());
+    long peakBytes = 0;
+    for (BucketState bucket : buckets) {
+      // The batches and the read-ahead of all cursors are the scan's output.
+      long sizeBytes = values.estimateScanBytes(bucket, 2L * RowReader.READ_AHEAD_BYTES);
+      for (SortedRun run : bucket.runs()) {
+        sizeBytes += run.slices().stream().mapToLong(keys::estimatePageBytes).max().orElse(0);
+      }
+      peakBytes = Math.max(peakBytes, sizeBytes);
+    }
+    return peakBytes;
   }
 
   /** Returns a description of each violation, up to a bound. */
@@ -158,9 +177,7 @@ public final class BucketVerifier {
       while (batch == null || nextRow == batch.to()) {
         batch = reader == null ? null : reader.readBatch();
         nextRow = 0;
-        if (batch != null) {
-          verifyBatch(requireNonNull(slice), batch);
-        } else if (!openNextSlice()) {
+        if (batch == null && !openNextSlice()) {
           return false;
         }
       }
@@ -188,8 +205,9 @@ public final class BucketVerifier {
         return false;
       }
       slice = slices.next();
-      reader = new SliceReader(store, definition.schema(), slice);
       tombstoneCount = 0;
+      verifyRows(slice);
+      reader = SliceReader.createKeyReader(store, definition.schema(), slice, bucket.runs().size());
       foreignRows = SliceKeys.readForeignRows(store, definition.schema(), slice);
       RoaringBitmap deletedRows =
           DeletedPositions.computeDeletionVector(positions, SliceId.of(slice));
@@ -202,6 +220,14 @@ public final class BucketVerifier {
       }
       deletionVector = new DeletionVector(deletedRows.selectRange(0, slice.rowCount()));
       return true;
+    }
+
+    /** Reads the values of one slice at a time, so that the cursors of all runs hold only keys. */
+    private void verifyRows(Slice source) {
+      var rowReader = new SliceReader(store, definition.schema(), source);
+      for (SliceReader.Batch rows; (rows = rowReader.readBatch()) != null; ) {
+        verifyBatch(source, rows);
+      }
     }
 
     /**

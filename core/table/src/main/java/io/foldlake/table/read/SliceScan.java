@@ -38,6 +38,7 @@ final class SliceScan {
   private final @Nullable RowReader[] readers;
   private final Iterator<RowRange> ranges;
   private final int[] selectedRows;
+  private int readAheadRowCount = -1;
   private int nextRow;
   private int endRow;
 
@@ -48,7 +49,8 @@ final class SliceScan {
       DeletionVector deletionVector,
       List<Integer> columnIndexes,
       List<ColumnFilter> filters,
-      int skippedRowCount) {
+      int skippedRowCount,
+      int maxBatchRowCount) {
     this.schema = schema;
     this.slice = slice;
     this.deletionVector = deletionVector;
@@ -68,7 +70,11 @@ final class SliceScan {
                 ? List.of(new RowRange(fromRow, toRow))
                 : file.pruneRows(filters, fromRow, toRow))
             .iterator();
-    selectedRows = new int[Math.min(slice.rowCount(), store.getBatchRowCount(schema, slice))];
+    selectedRows =
+        new int
+            [Math.min(
+                Math.min(slice.rowCount(), maxBatchRowCount),
+                store.getBatchRowCount(schema, slice))];
   }
 
   /** Returns the next one or more rows, or null at the end. */
@@ -192,8 +198,19 @@ final class SliceScan {
                   List.of(schema.columns().get(columnIndex)),
                   slice.firstRow() + slice.rowCount(),
                   false);
+      reader.limitReadAhead(getReadAheadRowCount());
       readers[columnIndex] = reader;
     }
     return reader;
+  }
+
+  /** The readers of all columns share one read-ahead size. */
+  private int getReadAheadRowCount() {
+    if (readAheadRowCount < 0) {
+      readAheadRowCount =
+          requireNonNull(file)
+              .countReadAheadRows(BucketScan.listReadColumns(schema, columnIndexes, filters));
+    }
+    return readAheadRowCount;
   }
 }

@@ -6,6 +6,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.BucketScan;
+import io.foldlake.table.read.ReaderMemory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,16 @@ public final class PlanCursor {
     this.plan = plan;
     position = start;
     reducer = plan.createReducer(definition.schema(), maxStateBytes);
+  }
+
+  /** Returns the heap of the bucket states and of the reader, apart from the reducer's state. */
+  public long estimatePeakBytes() {
+    var memory =
+        new ReaderMemory(
+            BucketScan.listReadColumns(
+                definition.schema(), plan.listInputColumns(), plan.filters()));
+    return buckets.stream().mapToLong(BucketState::estimateHeapBytes).sum()
+        + buckets.stream().mapToLong(state -> memory.estimateScanBytes(state, 0)).max().orElse(0);
   }
 
   /** Returns whether {@link #takeResult} must be called before {@link #readBatch}. */

@@ -13,7 +13,6 @@ import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.gateway.call.PermittedTables;
 import io.foldlake.gateway.filter.ColumnBinding;
-import io.foldlake.runtime.Futures;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.ConsumerLag;
@@ -30,14 +29,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The actions on tables and their consumers. Each returns a value that serializes to JSON. */
 public final class TableActions {
   private static final String DEFINITION_SNAPSHOT_ID = "definition_snapshot_id";
   private static final int MAX_VIOLATION_COUNT = 1000;
-  private static final int PARALLEL_BUCKET_COUNT = 4;
 
   private final GatewayContext context;
 
@@ -239,17 +236,7 @@ public final class TableActions {
                   bucket -> BucketNumbers.streamOverlapping(bucket, initialCount, bucketCount))
               .boxed()
               .toList();
-      List<String> violations =
-          buckets.stream()
-              .gather(java.util.stream.Gatherers.windowFixed(PARALLEL_BUCKET_COUNT))
-              .flatMap(group ->
-                  group.stream()
-                      .map(bucket -> context.scheduler().submit(() -> reader.verifyBucket(bucket)))
-                      .toList()
-                      .stream())
-              .flatMap(result -> Futures.join(result).stream())
-              .limit(MAX_VIOLATION_COUNT)
-              .collect(Collectors.toCollection(ArrayList::new));
+      List<String> violations = new ArrayList<>(reader.verifyBuckets(buckets, MAX_VIOLATION_COUNT));
       if (snapshotId == null && buckets.size() == bucketCount) {
         for (String name : table.findLostObjects(MAX_VIOLATION_COUNT - violations.size())) {
           violations.add("file=%s has no intact copy".formatted(name));

@@ -6,6 +6,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowSizes;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.arrow.BatchSender;
 import io.foldlake.gateway.call.FlightCall;
@@ -19,9 +20,9 @@ import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.table.metadata.Slice;
-import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.read.BucketScan;
+import io.foldlake.table.read.ReaderMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,12 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class ScanSource implements MessageSource {
   private static final int PARALLEL_BUCKET_COUNT = 4;
   private static final int CHUNK_BYTES = 1 << 20;
-  private static final int READ_AHEAD_BYTES = 2 << 20;
-
-  /**
-   * Three copies of this fill the share of all scans. Large rows make a scan read fewer buckets.
-   */
-  private static final long MAX_SCAN_BYTES = Runtime.getRuntime().maxMemory() / 9;
 
   /** Batches below this size are concatenated, since each message has a fixed cost. */
   private static final int SMALL_BATCH_BYTES = 128 << 10;
@@ -78,7 +73,10 @@ public final class ScanSource implements MessageSource {
   /** Set if the reply has totals instead of rows. */
   private final @Nullable BucketTotals totals;
 
-  private Runnable memoryRelease = () -> {};
+  /** See {@link RowSizes#computeStructBytes}. */
+  private final long structBytes;
+
+  private final List<Runnable> memoryReleases = new ArrayList<>();
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
   private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -130,19 +128,9 @@ public final class ScanSource implements MessageSource {
               KeyFilters.findBuckets(definition, filters),
               definition.bucketCount(),
               stored.bucketCount());
-      List<Long> readAheadBytes =
-          buckets.stream()
-              .filter(matchingBuckets::get)
-              .map(this::estimateReadAheadBytes)
-              .sorted(Comparator.reverseOrder())
-              .toList();
-      long maxBucketBytes = readAheadBytes.isEmpty() ? 0 : readAheadBytes.getFirst();
-      this.parallelBucketCount =
-          Math.clamp(MAX_SCAN_BYTES / Math.max(1, maxBucketBytes), 1, PARALLEL_BUCKET_COUNT);
-      memoryRelease =
-          HeapGuard.awaitStreamMemory(
-              readAheadBytes.stream().limit(parallelBucketCount).mapToLong(Long::longValue).sum());
+      this.parallelBucketCount = reserveMemory(buckets);
       List<ColumnDefinition> columns = columnIndexes.stream().map(schema.columns()::get).toList();
+      this.structBytes = RowSizes.computeStructBytes(columns);
       this.totals = request.getFlag("totals") ? new BucketTotals(schema, columnIndexes) : null;
       Map<String, String> metadata =
           Map.of(
@@ -162,7 +150,7 @@ public final class ScanSource implements MessageSource {
         sender.setEncoding(BufferEncoding.ZSTD);
       }
     } catch (RuntimeException e) {
-      memoryRelease.run();
+      memoryReleases.forEach(Runnable::run);
       snapshot.close();
       throw e;
     }
@@ -178,17 +166,33 @@ public final class ScanSource implements MessageSource {
         .toList();
   }
 
-  /** A reader holds at least one row, which can be much larger than its read-ahead. */
-  private long estimateReadAheadBytes(int bucket) {
-    long sizeBytes = 0;
-    long rowBytes = 0;
-    for (SortedRun run : snapshot.getSnapshot().getBuckets().get(bucket).runs()) {
-      for (Slice slice : run.slices()) {
-        sizeBytes += slice.decodedBytes();
-        rowBytes = Math.max(rowBytes, slice.decodedBytes() / Math.max(1, slice.rowCount()));
+  /**
+   * Waits for the memory of one bucket, and takes that of further ones if it is spare. Returns the
+   * number of buckets to read in parallel.
+   */
+  private int reserveMemory(List<Integer> buckets) {
+    var memory =
+        new ReaderMemory(BucketScan.listReadColumns(definition.schema(), columnIndexes, filters));
+    List<Long> bucketBytes =
+        buckets.stream()
+            .filter(matchingBuckets::get)
+            .map(bucket ->
+                memory.estimateScanBytes(
+                    snapshot.getSnapshot().getBuckets().get(bucket), CHUNK_BYTES))
+            .sorted(Comparator.reverseOrder())
+            .limit(PARALLEL_BUCKET_COUNT)
+            .toList();
+    for (long sizeBytes : bucketBytes) {
+      Runnable release =
+          memoryReleases.isEmpty()
+              ? HeapGuard.reserveReadMemory(sizeBytes)
+              : HeapGuard.tryReserveSpareReadMemory(sizeBytes);
+      if (release == null) {
+        return memoryReleases.size();
       }
+      memoryReleases.add(release);
     }
-    return Math.min(sizeBytes, READ_AHEAD_BYTES + rowBytes);
+    return PARALLEL_BUCKET_COUNT;
   }
 
   @Override
@@ -233,7 +237,7 @@ public final class ScanSource implements MessageSource {
   @Override
   public void close() {
     isClosed = true;
-    memoryRelease.run();
+    memoryReleases.forEach(Runnable::run);
     snapshot.close();
   }
 
@@ -283,7 +287,7 @@ public final class ScanSource implements MessageSource {
       RowBatch batch = rows.next();
       if (batch.rowCount() > 0) {
         batches.add(batch);
-        sizeBytes += Math.max(batch.getSizeBytes(), batch.rowCount());
+        sizeBytes += Math.max(RowSizes.measureRows(batch, structBytes), batch.rowCount());
       } else if (totals != null) {
         return new Chunk(batches, rows);
       }

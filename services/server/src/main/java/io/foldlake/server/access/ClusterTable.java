@@ -10,6 +10,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.runtime.MemoryBudget;
 import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -37,7 +38,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's handle of one table. */
@@ -54,6 +54,7 @@ final class ClusterTable implements TableHandle {
   private final CommitterChannel channel;
   private final SnapshotResolver resolver;
   private final OpenSnapshots pins;
+  private final HeldSnapshots heldSnapshots;
   private final TableLookups lookups;
   private final StagingCommitBuilder.Target commitTarget;
 
@@ -62,12 +63,14 @@ final class ClusterTable implements TableHandle {
       LocalTable table,
       StagingArea stagingArea,
       ServerCounters counters,
-      OpenChannels openChannels) {
+      OpenChannels openChannels,
+      MemoryBudget snapshotBudget) {
     this.context = context;
     this.table = table;
 
     channel = new CommitterChannel(context, table, headTracker, openChannels);
     pins = new OpenSnapshots(context, table.tableId());
+    heldSnapshots = new HeldSnapshots(snapshotBudget);
     resolver = new SnapshotResolver(context.coordinator(), table, headTracker, pins);
     lookups = new TableLookups(context, table, headTracker, resolver, channel, counters);
     commitTarget =
@@ -178,9 +181,16 @@ final class ClusterTable implements TableHandle {
   @Override
   public PinnedHead openHead() {
     return resolver.retryLatest(() -> {
-      TableHead head = resolver.readHead();
-      return new PinnedHead(head.state(), pinSnapshot(head.state(), head.snapshot()));
+      HeldSnapshots.Held<TableHead> held = holdSnapshot(null);
+      return new PinnedHead(held.value().state(), createReader(held));
     });
+  }
+
+  @Override
+  public Runnable pinSnapshot(long snapshotId) {
+    TableState state = resolver.readState();
+    resolver.checkSnapshotRetained(state, snapshotId);
+    return pins.pinSnapshot(state, snapshotId);
   }
 
   private SnapshotReader openLazyReader(@Nullable Long requestedId) {
@@ -188,19 +198,57 @@ final class ClusterTable implements TableHandle {
     long snapshotId = requestedId == null ? state.headSnapshotId() : requestedId;
     resolver.checkSnapshotRetained(state, snapshotId);
     BucketStateCache.OwnedBuckets owned = table.bucketStates().findOwnedBuckets(snapshotId);
-    Supplier<Snapshot> loader = () -> resolver.resolveSnapshot(resolver.readHead(), snapshotId);
-    return pinSnapshot(
-        state, owned == null ? loader.get() : new LazySnapshot(snapshotId, owned, loader));
+    if (owned == null) {
+      return openReader(requestedId);
+    }
+    Runnable bucketRelease = heldSnapshots.holdBuckets(owned);
+    var snapshot = new LazySnapshot(snapshotId, owned, () -> holdSnapshot(snapshotId));
+    return createReader(
+        new HeldSnapshots.Held<>(
+            new TableHead(state, snapshot),
+            () -> {
+              snapshot.releaseSnapshot();
+              bucketRelease.run();
+            }));
   }
 
   private SnapshotReader openReader(@Nullable Long requestedId) {
-    TableHead head = resolver.readHead();
-    return pinSnapshot(head.state(), resolver.resolveSnapshot(head, requestedId));
+    return createReader(holdSnapshot(requestedId));
   }
 
-  private SnapshotReader pinSnapshot(TableState state, Snapshot snapshot) {
-    return new PinnedSnapshotReader(
-        table.engine(), resolver, snapshot, pins.pinSnapshot(state, snapshot.getSnapshotId()));
+  /** Returns the table's state with the requested snapshot, or with the head for null. */
+  private HeldSnapshots.Held<TableHead> holdSnapshot(@Nullable Long requestedId) {
+    if (requestedId == null) {
+      return heldSnapshots.holdHead(resolver::readHead, TableHead::snapshot);
+    }
+    TableHead head = resolver.readHead();
+    resolver.checkSnapshotRetained(head.state(), requestedId);
+    if (requestedId == head.snapshot().getSnapshotId()) {
+      return heldSnapshots.holdHead(() -> head, TableHead::snapshot);
+    }
+    HeldSnapshots.Held<Snapshot> held =
+        heldSnapshots.holdEarlierSnapshot(
+            requestedId, head.snapshot(), () -> resolver.resolveSnapshot(head, requestedId));
+    return new HeldSnapshots.Held<>(new TableHead(head.state(), held.value()), held.release());
+  }
+
+  /** Pins the snapshot. Closing the reader also ends {@code held}. */
+  private SnapshotReader createReader(HeldSnapshots.Held<TableHead> held) {
+    Snapshot snapshot = held.value().snapshot();
+    try {
+      Runnable unpinSnapshot = pins.pinSnapshot(held.value().state(), snapshot.getSnapshotId());
+      return new PinnedSnapshotReader(
+          table.engine(),
+          resolver,
+          snapshot,
+          () -> {
+            held.release().run();
+            unpinSnapshot.run();
+          });
+    } catch (RuntimeException e) {
+      held.release().run();
+      throw e;
+    }
   }
 
   @Override
@@ -210,9 +258,9 @@ final class ClusterTable implements TableHandle {
         new DistributedScan(
             context,
             new DistributedScan.Target(
-                getTableId(), head, snapshot, resolver, this::getBucketOwners),
+                getTableId(), snapshot.getBuckets().size(), resolver, this::getBucketOwners),
             plan);
-    scan.startStreams(maxStreamsPerOwner);
+    scan.startStreams(head, snapshot, maxStreamsPerOwner);
     return scan;
   }
 

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.MemoryBudget;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterTableService implements TableService, AutoCloseable {
   private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int SNAPSHOT_HEAP_DIVISOR = 8;
+
   private final ServerContext context;
   private final TableRegistry registry;
   private final StagingArea stagingArea;
@@ -35,6 +38,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   private final ClusterRecovery recovery;
   private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
   private final OpenChannels openChannels;
+  private final MemoryBudget snapshotBudget;
 
   public ClusterTableService(
       ServerContext context,
@@ -49,6 +53,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     this.counters = counters;
     this.recovery = recovery;
     openChannels = new OpenChannels(idleTimeout);
+    snapshotBudget =
+        new MemoryBudget(
+            "open snapshots",
+            Runtime.getRuntime().maxMemory() / SNAPSHOT_HEAP_DIVISOR,
+            context.scheduler());
     context.membership().addViewListener(openChannels::observeView);
   }
 
@@ -90,7 +99,8 @@ public final class ClusterTableService implements TableService, AutoCloseable {
             (_, known) ->
                 known != null && known.getRecoveryCount() >= table.recoveryCount()
                     ? known
-                    : new ClusterTable(context, table, stagingArea, counters, openChannels));
+                    : new ClusterTable(
+                        context, table, stagingArea, counters, openChannels, snapshotBudget));
     handle.observeState(state);
     return handle;
   }

@@ -13,6 +13,7 @@ import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.ScanProtocol;
 import io.foldlake.server.protocol.ScanProtocol.ReadRequest;
 import io.foldlake.server.protocol.ScanProtocol.ReadResponse;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.scan.ScanPlan;
 import io.foldlake.table.scan.ScanPosition;
@@ -51,11 +52,10 @@ final class DistributedScan implements PlanResults {
 
   private static final int RESULT_BUDGET_BYTES = 24 << 20;
 
-  /** The table and snapshot of a scan. {@code bucketOwners} returns an empty list if unknown. */
+  /** The table of a scan. {@code bucketOwners} returns an empty list if unknown. */
   record Target(
       String tableId,
-      Snapshot head,
-      Snapshot snapshot,
+      int bucketCount,
       SnapshotResolver resolver,
       Supplier<List<String>> bucketOwners) {}
 
@@ -89,11 +89,12 @@ final class DistributedScan implements PlanResults {
   }
 
   /** Starts at most {@code maxStreamsPerOwner} streams for each owner. */
-  void startStreams(int maxStreamsPerOwner) {
+  void startStreams(Snapshot head, Snapshot snapshot, int maxStreamsPerOwner) {
+    List<BucketState> states = snapshot.getBuckets();
     List<String> owners = target.bucketOwners().get();
     Map<String, List<Integer>> bucketsByOwner = new TreeMap<>();
-    for (int bucket = 0; bucket < target.snapshot().getBuckets().size(); bucket++) {
-      if (getRowCount(bucket) > 0) {
+    for (int bucket = 0; bucket < states.size(); bucket++) {
+      if (states.get(bucket).liveRowCount() > 0) {
         bucketsByOwner
             .computeIfAbsent(findNode(owners, bucket), _ -> new ArrayList<>())
             .add(bucket);
@@ -101,7 +102,7 @@ final class DistributedScan implements PlanResults {
     }
     List<Stream> streams = new ArrayList<>();
     bucketsByOwner.forEach((nodeId, buckets) -> {
-      long rowCount = buckets.stream().mapToLong(this::getRowCount).sum();
+      long rowCount = buckets.stream().mapToLong(bucket -> states.get(bucket).liveRowCount()).sum();
       int streamCount =
           Math.clamp(
               rowCount / MIN_STREAM_ROW_COUNT, 1, Math.min(maxStreamsPerOwner, buckets.size()));
@@ -109,7 +110,7 @@ final class DistributedScan implements PlanResults {
         var selected = new BitSet();
         IntStream.iterate(first, index -> index < buckets.size(), index -> index + streamCount)
             .forEach(index -> selected.set(buckets.get(index)));
-        streams.add(new Stream(nodeId, selected));
+        streams.add(new Stream(nodeId, BucketVersions.describeBuckets(head, snapshot, selected)));
       }
     });
     synchronized (this) {
@@ -119,18 +120,12 @@ final class DistributedScan implements PlanResults {
         stream -> scheduler.execute(readMethod.workClass(), () -> stream.readResults(false)));
   }
 
-  private long getRowCount(int bucket) {
-    return target.snapshot().getBuckets().get(bucket).liveRowCount();
-  }
-
   private String findNode(List<String> owners, int bucket) {
     if (owners.isEmpty()) {
       return context.getLocalNodeId();
     }
     String owner =
-        owners.get(
-            BucketNumbers.convertBucket(
-                bucket, target.snapshot().getBuckets().size(), owners.size()));
+        owners.get(BucketNumbers.convertBucket(bucket, target.bucketCount(), owners.size()));
     return context.isSuspected(owner) ? context.getLocalNodeId() : owner;
   }
 
@@ -218,9 +213,9 @@ final class DistributedScan implements PlanResults {
     /** Whether the stream was resumed for one result, which has not been taken. */
     private boolean isAwaited;
 
-    Stream(String nodeId, BitSet bucketSet) {
+    Stream(String nodeId, BucketVersions buckets) {
       this.nodeId = nodeId;
-      buckets = BucketVersions.describeBuckets(target.head(), target.snapshot(), bucketSet);
+      this.buckets = buckets;
     }
 
     private boolean hasMoreRows() {

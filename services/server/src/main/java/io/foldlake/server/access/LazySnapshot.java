@@ -1,6 +1,7 @@
 package io.foldlake.server.access;
 
 import io.foldlake.server.BucketStateCache;
+import io.foldlake.server.api.TableHandle.TableHead;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -8,6 +9,7 @@ import io.foldlake.table.metadata.WriterCommit;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class LazySnapshot implements Snapshot {
   private final long snapshotId;
   private final BucketStateCache.OwnedBuckets owned;
-  private final Supplier<Snapshot> loader;
+  private final Supplier<HeldSnapshots.Held<TableHead>> loader;
   private volatile @Nullable Snapshot loaded;
 
-  LazySnapshot(long snapshotId, BucketStateCache.OwnedBuckets owned, Supplier<Snapshot> loader) {
+  /** Completed when the reader is closed. */
+  private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+  LazySnapshot(
+      long snapshotId,
+      BucketStateCache.OwnedBuckets owned,
+      Supplier<HeldSnapshots.Held<TableHead>> loader) {
     this.snapshotId = snapshotId;
     this.owned = owned;
     this.loader = loader;
@@ -30,10 +38,17 @@ final class LazySnapshot implements Snapshot {
   private Snapshot loadSnapshot() {
     Snapshot snapshot = loaded;
     if (snapshot == null) {
-      snapshot = loader.get();
+      HeldSnapshots.Held<TableHead> held = loader.get();
+      var _ = release.thenRun(held.release());
+      snapshot = held.value().snapshot();
       loaded = snapshot;
     }
     return snapshot;
+  }
+
+  /** Stops counting the manifests that were read, or are being read. */
+  void releaseSnapshot() {
+    release.complete(true);
   }
 
   @Override

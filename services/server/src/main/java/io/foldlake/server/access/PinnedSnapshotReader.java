@@ -86,9 +86,12 @@ final class PinnedSnapshotReader implements SnapshotReader {
   }
 
   @Override
-  public List<String> verifyBucket(int bucket) {
-    return readFiles(
-        () -> engine.verifyBucket(snapshot.getDefinition(), snapshot.getBuckets().get(bucket)));
+  public List<String> verifyBuckets(List<Integer> buckets, int maxViolationCount) {
+    return readFiles(() ->
+        engine.verifyBuckets(
+            snapshot.getDefinition(),
+            buckets.stream().map(snapshot.getBuckets()::get).toList(),
+            maxViolationCount));
   }
 
   @Override

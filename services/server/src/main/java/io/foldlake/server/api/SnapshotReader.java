@@ -43,7 +43,12 @@ public interface SnapshotReader extends AutoCloseable {
   void visitTombstoneKeys(int bucket, Consumer<RowBatch> visitor);
 
   /** See {@link TableEngine#verifyBucket}. */
-  List<String> verifyBucket(int bucket);
+  default List<String> verifyBucket(int bucket) {
+    return verifyBuckets(List.of(bucket), Integer.MAX_VALUE);
+  }
+
+  /** See {@link TableEngine#verifyBuckets}. */
+  List<String> verifyBuckets(List<Integer> buckets, int maxViolationCount);
 
   /** See {@link TableEngine#readDeletedRows}. */
   RoaringBitmap readDeletedRows(int bucket, int runIndex, Slice slice);

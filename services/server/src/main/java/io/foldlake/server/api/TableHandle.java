@@ -112,15 +112,24 @@ public interface TableHandle {
   CompletableFuture<CommitResult> importWriter(
       String writerId, long sequence, @Nullable String sourcePosition, String tableName);
 
-  /** Opens a retained snapshot, or the latest for null. */
+  /**
+   * Keeps a retained snapshot from expiring until the result is run. Unlike a reader, it holds no
+   * memory.
+   */
+  Runnable pinSnapshot(long snapshotId);
+
+  /**
+   * Opens a retained snapshot, or the latest for null. Throws BACKPRESSURE while open snapshots
+   * fill their budget.
+   */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 
   /** As {@link #openSnapshot}, but usually reads no manifest to scan the buckets of this node. */
   SnapshotReader openSnapshotLazily(@Nullable Long snapshotId);
 
   /**
-   * Starts {@code plan} on the owners of all buckets of {@code snapshot}, which the caller has
-   * opened, and which is at or before {@code head}.
+   * Starts {@code plan} on the owners of all buckets of {@code snapshot}, which the caller keeps
+   * pinned, and which is at or before {@code head}. The result retains neither of them.
    */
   PlanResults startPlan(Snapshot head, Snapshot snapshot, ScanPlan plan, int maxStreamsPerOwner);
 

@@ -1,5 +1,7 @@
 package io.foldlake.server.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.Scheduler;
@@ -40,7 +42,9 @@ public final class ScanService {
   private static final Duration EVICTION_IDLE_TIME = Duration.ofSeconds(2);
 
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
-  private static final long READ_AHEAD_BYTES = 4 << 20;
+
+  /** The least reservation of a cursor, which it has while its buckets are resolved. */
+  private static final long MIN_CURSOR_BYTES = 4 << 20;
 
   private final Scheduler scheduler;
   private final TableRegistry registry;
@@ -52,15 +56,16 @@ public final class ScanService {
 
   /** Only the request that has set {@code isBusy} uses the fields from {@code start} on. */
   private static final class OpenCursor {
-    final long reservedBytes;
+    long neededBytes;
+    long reservedBytes;
     boolean isBusy;
     long idleSinceNanos;
     @Nullable ScanPosition start;
     @Nullable PlanCursor cursor;
     PlanCursor.@Nullable Result result;
 
-    OpenCursor(long reservedBytes) {
-      this.reservedBytes = reservedBytes;
+    OpenCursor(long neededBytes) {
+      this.neededBytes = neededBytes;
     }
   }
 
@@ -89,7 +94,10 @@ public final class ScanService {
     }
     boolean isFinished = true;
     try {
-      ReadResponse response = advanceCursor(open, request);
+      ReadResponse response =
+          openCursor(open, request)
+              ? advanceCursor(open, request)
+              : new ReadResponse(RowBatch.EMPTY, request.start(), 0);
       isFinished = response.end().bucketIndex() == request.buckets().buckets().length;
       return response;
     } finally {
@@ -105,40 +113,56 @@ public final class ScanService {
 
   /** Returns null if a repeated request holds the cursor, or if there is no memory for it. */
   private synchronized @Nullable OpenCursor claimCursor(ReadRequest request) {
-    OpenCursor open = cursors.get(request.cursorId());
-    if (open == null) {
-      open =
-          new OpenCursor(READ_AHEAD_BYTES + (request.plan().hasGrowingState() ? maxStateBytes : 0));
-      if (!hasMemory(open)) {
-        evictCursors(EVICTION_IDLE_TIME);
-      }
-      if (!hasMemory(open)) {
-        return null;
-      }
-      cursors.put(request.cursorId(), open);
-    }
+    OpenCursor open =
+        cursors.computeIfAbsent(
+            request.cursorId(), _ -> new OpenCursor(MIN_CURSOR_BYTES + getStateBytes(request)));
     if (open.isBusy) {
       return null;
     }
-    open.isBusy = true;
-    return open;
+    open.idleSinceNanos = scheduler.getNanoTime();
+    open.isBusy = tryReserve(open, open.neededBytes);
+    return open.isBusy ? open : null;
   }
 
-  private boolean hasMemory(OpenCursor added) {
-    return cursors.isEmpty()
-        || added.reservedBytes
-                + cursors.values().stream().mapToLong(open -> open.reservedBytes).sum()
-            <= budgetBytes;
+  private long getStateBytes(ReadRequest request) {
+    return request.plan().hasGrowingState() ? maxStateBytes : 0;
   }
 
-  private ReadResponse advanceCursor(OpenCursor open, ReadRequest request) {
+  /** A cursor that does not get {@code neededBytes} keeps nothing, so that others can advance. */
+  private synchronized boolean tryReserve(OpenCursor open, long neededBytes) {
+    open.neededBytes = neededBytes;
+    if (open.reservedBytes < neededBytes) {
+      open.reservedBytes = 0;
+      if (!hasMemory(neededBytes)) {
+        evictCursors(EVICTION_IDLE_TIME);
+      }
+      open.reservedBytes = hasMemory(neededBytes) ? neededBytes : 0;
+    }
+    return open.reservedBytes > 0;
+  }
+
+  private boolean hasMemory(long addedBytes) {
+    long usedBytes = cursors.values().stream().mapToLong(open -> open.reservedBytes).sum();
+    return usedBytes == 0 || usedBytes + addedBytes <= budgetBytes;
+  }
+
+  /** Positions the cursor at the request's start. Returns false if its reader finds no memory. */
+  private boolean openCursor(OpenCursor open, ReadRequest request) {
     if (open.cursor == null || !request.start().equals(open.start)) {
-      open.cursor = createCursor(request);
+      PlanCursor cursor = createCursor(request);
+      long neededBytes = cursor.estimatePeakBytes() + getStateBytes(request);
+      open.cursor = tryReserve(open, Math.max(open.neededBytes, neededBytes)) ? cursor : null;
       open.start = request.start();
       open.result = null;
     }
+    return open.cursor != null;
+  }
+
+  private ReadResponse advanceCursor(OpenCursor open, ReadRequest request) {
     PlanCursor.Result result =
-        open.result != null ? open.result : runTimeSlice(open.cursor, request.plan().isReducing());
+        open.result != null
+            ? open.result
+            : runTimeSlice(requireNonNull(open.cursor), request.plan().isReducing());
     if (result == null) {
       return new ReadResponse(RowBatch.EMPTY, request.start(), 0);
     }
