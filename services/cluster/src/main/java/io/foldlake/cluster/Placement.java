@@ -3,8 +3,10 @@ package io.foldlake.cluster;
 import io.foldlake.cluster.PlacementMap.Member;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,19 @@ public final class Placement {
   private final PlacementMap map;
   private final RendezvousRanking currentRanking;
   private final List<RendezvousRanking> formerRankings;
+  private final Map<String, String> sharedDomainsByNodeId;
   private final AtomicReferenceArray<@Nullable PlacementGroup> groups =
       new AtomicReferenceArray<>(GROUP_COUNT);
 
   public Placement(PlacementMap map) {
     this.map = map;
+    List<Member> members = map.getCurrentGeneration().members();
+    long domainCount = members.stream().map(Member::failureDomain).distinct().count();
+    sharedDomainsByNodeId =
+        domainCount > 1 && domainCount < map.replicaCount()
+            ? members.stream()
+                .collect(Collectors.toUnmodifiableMap(Member::nodeId, Member::failureDomain))
+            : Map.of();
     currentRanking =
         new RendezvousRanking(map.getCurrentGeneration().members(), map.replicaCount());
     formerRankings =
@@ -50,6 +60,14 @@ public final class Placement {
   /** Returns the version of the current generation, which puts and repair requests carry. */
   public long getGenerationVersion() {
     return map.getCurrentGeneration().version();
+  }
+
+  /**
+   * Returns each member's failure domain if there are several, but fewer than replicas, and is
+   * otherwise empty. The members of a group then have their node ids as domains.
+   */
+  public Map<String, String> getSharedDomainsByNodeId() {
+    return sharedDomainsByNodeId;
   }
 
   public PlacementGroup getGroup(int groupIndex) {

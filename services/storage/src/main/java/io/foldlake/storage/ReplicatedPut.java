@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * late. It ends with copies in {@code replicaCount} failure domains, or in a majority of that
  * number once no timely upload remains. An upload is late relative to the last copy that was
  * completed, so uniformly slow disks or links delay a put without degrading it. Uploads beyond the
- * replica count wait for the {@link RetryBudget}.
+ * replica count wait for the {@link RetryBudget}. With fewer domains than replicas, each node
+ * counts as one, and the copies must also satisfy the {@link DomainSpread}.
  */
 final class ReplicatedPut {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
@@ -58,6 +59,7 @@ final class ReplicatedPut {
   private final RpcMethod<WriteRequest, WriteResponse> writeMethod;
   private final int replicaCount;
   private final int quorumCount;
+  private final DomainSpread spread;
   private final long nominalDelayNanos;
   private final long hedgeDelayNanos;
   private final AtomicBoolean hasTransferTime = new AtomicBoolean();
@@ -105,6 +107,7 @@ final class ReplicatedPut {
     writeMethod = StorageProtocol.WRITE.withWorkClass(scheduler.getWorkClass());
     replicaCount = placement.getMap().replicaCount();
     quorumCount = replicaCount / 2 + 1;
+    spread = new DomainSpread(placement, cluster::isStorageNode);
     nominalDelayNanos =
         StorageProtocol.computeHedgeDelayNanos(
             HEDGE_DELAY_NANOS, content.computeSizeBytes(), writeMethod.workClass());
@@ -125,7 +128,8 @@ final class ReplicatedPut {
     while (true) {
       collectResults();
       int copyCount = collectDomains(false).size();
-      if (copyCount >= replicaCount) {
+      boolean isSpread = spread.isSatisfiedBy(collectDomains(false));
+      if (copyCount >= replicaCount && isSpread) {
         break;
       }
       if (isFenced) {
@@ -141,19 +145,20 @@ final class ReplicatedPut {
           failures.add("the node's retry budget is exhausted");
         }
       }
-      if (copyCount >= quorumCount && collectDomains(true).size() == copyCount) {
+      if (isSpread && copyCount >= quorumCount && collectDomains(true).size() == copyCount) {
         awaitPartitionChoice();
         break;
       }
       if (pendingUploads.isEmpty()) {
         throw new FoldlakeException(
             isDiskFull ? ErrorCode.BACKPRESSURE : ErrorCode.TEMPORARILY_REFUSED,
-            "Cannot store object %s: copyCount=%d is less than %d of replicaCount=%d; %s"
+            "Cannot store object %s: %s; %s"
                 .formatted(
                     String.join(", ", content.listNames()),
-                    copyCount,
-                    quorumCount,
-                    replicaCount,
+                    copyCount < quorumCount
+                        ? "copyCount=%d is less than %d of replicaCount=%d"
+                            .formatted(copyCount, quorumCount, replicaCount)
+                        : spread.describeMissingDomains(collectDomains(false)),
                     String.join("; ", failures)));
       }
       awaitProgress(HEDGE_DELAY_NANOS);
@@ -278,17 +283,22 @@ final class ReplicatedPut {
     Set<String> expectedDomains = collectDomains(true);
     for (Condition condition : Condition.values()) {
       for (Iterator<Member> iterator = unusedMembers.iterator(); iterator.hasNext(); ) {
-        if (expectedDomains.size() >= replicaCount) {
+        boolean isSpread = spread.isSatisfiedBy(expectedDomains);
+        if (isSpread && expectedDomains.size() >= replicaCount) {
           return true;
         }
         Member member = iterator.next();
+        boolean addsDomain = spread.needsNode(member.nodeId(), expectedDomains);
+        // The last copy is left to a missing domain, which would otherwise need a further upload.
+        boolean isSurplus = !isSpread && !addsDomain && expectedDomains.size() >= replicaCount - 1;
         // A node that recovered since its condition's turn is taken in the current one.
         if (expectedDomains.contains(member.failureDomain())
+            || isSurplus
             || health.getCondition(member.nodeId()).compareTo(condition) > 0) {
           continue;
         }
         boolean isTimely = condition.compareTo(Condition.SLOW) < 0;
-        boolean isNeeded = isTimely || expectedDomains.size() < quorumCount;
+        boolean isNeeded = isTimely || addsDomain || expectedDomains.size() < quorumCount;
         if (!isNeeded
             && (condition != Condition.SLOW
                 || !health.canDetachUpload(member.nodeId(), getRetainedBytes()))) {

@@ -56,6 +56,12 @@ final class StorageCluster {
     return nodeId.equals(localNodeId);
   }
 
+  /** Returns false once an operator has removed the node, or its storage role. */
+  boolean isStorageNode(String nodeId) {
+    NodeInfo node = membership.getView().nodes().get(nodeId);
+    return node != null && node.roles().contains(NodeRole.STORAGE);
+  }
+
   boolean isAlive(String nodeId) {
     return isLocal(nodeId) || membership.getView().isAlive(nodeId);
   }
