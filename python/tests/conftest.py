@@ -41,6 +41,7 @@ class Cluster:
         self.directory = directory
         self.base_port, reservation = reserve_ports()
         atexit.register(reservation.close)
+        self.resume_time = float("-inf")
 
     def run_command(self, *arguments):
         command = [PROJECT_ROOT / "bin/foldlake", "cluster", *arguments, "--data-dir", self.directory]
@@ -56,6 +57,8 @@ class Cluster:
 
     def send_signal(self, index, number):
         os.kill(self.get_node(index)["pid"], number)
+        if number == signal.SIGCONT:
+            self.resume_time = time.monotonic()
 
     def kill_node(self, index):
         self.send_signal(index, signal.SIGKILL)
@@ -73,6 +76,8 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture
 def client(cluster):
+    # A gateway that an earlier test has paused refuses the writes of stock clients for a second.
+    time.sleep(max(0, cluster.resume_time + 2 - time.monotonic()))
     with foldlake.connect(cluster.get_node(0)["endpoint"]) as client:
         yield client
 

@@ -6,6 +6,7 @@ import io.foldlake.gateway.call.CallDispatcher;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.GatewayCounters;
 import io.foldlake.gateway.call.NodeDescriber;
+import io.foldlake.gateway.call.PausedWriteGuard;
 import io.foldlake.gateway.call.StallMonitor;
 import io.foldlake.gateway.changes.ChangelogCache;
 import io.foldlake.gateway.changes.SqlChangelogs;
@@ -146,7 +147,8 @@ public final class FlightGateway implements AutoCloseable {
                 security == null ? null : security.tokens(),
                 connections,
                 Math.toIntExact(memoryBytes / BYTES_PER_CALL)),
-            counters);
+            counters,
+            new PausedWriteGuard(scheduler));
     InboundMemory inboundMemory =
         new InboundMemory(
             memoryBytes * 3 / 4, memory, changelogCache::clearEntries, counters.capacityRefusals);
@@ -253,6 +255,7 @@ public final class FlightGateway implements AutoCloseable {
   public void close() {
     stallCheck.close();
     renameCheck.close();
+    context.pausedWrites().close();
     try {
       server.shutdownNow().awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException _) {

@@ -45,6 +45,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
 
@@ -65,6 +66,11 @@ final class FlightRouter {
           return message;
         }
       };
+
+  /** The actions whose age does not matter, since they change no rows and no catalog entry. */
+  private static final Pattern READING_ACTION =
+      Pattern.compile(
+          "(check|describe|diagnose|find|list|locate|verify)_.*|run_maintenance|cancel_query");
 
   private final GatewayContext context;
   private final ChangelogCache changelogCache;
@@ -205,7 +211,11 @@ final class FlightRouter {
     ByteString body = action.getBody().isEmpty() ? ByteString.copyFromUtf8("{}") : action.getBody();
     JsonRequest request = parseRequest(call, body);
     OperationRights.checkOperation(action.getType(), request);
-    byte[] reply = JsonRequest.encodeJson(handler.apply(request));
+    byte[] reply =
+        JsonRequest.encodeJson(
+            READING_ACTION.matcher(action.getType()).matches()
+                ? handler.apply(request)
+                : context.pausedWrites().runAction(() -> handler.apply(request)));
     call.sendProtobuf(Flight.Result.newBuilder().setBody(ByteString.copyFrom(reply)).build());
     return finishCall(call);
   }

@@ -254,6 +254,8 @@ final class FakeTable {
             _ -> null,
             "requireTableName",
             _ -> null,
+            "withholdRowsWhen",
+            _ -> null,
             "markUnordered",
             _ -> null,
             "appendChanges",

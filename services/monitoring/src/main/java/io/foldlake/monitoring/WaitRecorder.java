@@ -4,6 +4,7 @@ import io.foldlake.monitoring.WaitSample.Interval;
 import io.foldlake.monitoring.WaitSample.SlowCall;
 import io.foldlake.rpc.CallObserver;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.PauseDetector;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,30 +29,21 @@ public final class WaitRecorder implements CallObserver, AutoCloseable {
   private static final int MAX_CALL_COUNT = 128;
 
   private final Scheduler scheduler;
+  private final PauseDetector pauseDetector;
   private final String localAddress;
   private final List<Interval> pauses = new ArrayList<>();
   private final List<SlowCall> slowCalls = new ArrayList<>();
   private long totalPauseMillis;
-  private volatile boolean isClosed;
 
   public WaitRecorder(Scheduler scheduler, String localAddress) {
     this.localAddress = localAddress;
     this.scheduler = scheduler;
+    pauseDetector = new PauseDetector(scheduler, TICK_INTERVAL, Duration.ofMillis(MIN_WAIT_MILLIS));
   }
 
-  /** A late wake-up shows a stopped process, a garbage collection, swapping or a lack of CPU. */
   public void startPauseDetection() {
-    scheduler.execute(() -> {
-      long previousMillis = getTimeMillis();
-      while (!isClosed) {
-        scheduler.sleep(TICK_INTERVAL);
-        long nowMillis = getTimeMillis();
-        if (nowMillis - previousMillis >= TICK_INTERVAL.toMillis() + MIN_WAIT_MILLIS) {
-          recordPause(new Interval(previousMillis, nowMillis));
-        }
-        previousMillis = nowMillis;
-      }
-    });
+    pauseDetector.start((startNanos, endNanos) ->
+        recordPause(new Interval(convertToMillis(startNanos), convertToMillis(endNanos))));
   }
 
   @Override
@@ -112,11 +104,15 @@ public final class WaitRecorder implements CallObserver, AutoCloseable {
   }
 
   private long getTimeMillis() {
-    return Math.floorDiv(scheduler.getNanoTime(), 1_000_000);
+    return convertToMillis(scheduler.getNanoTime());
+  }
+
+  private static long convertToMillis(long nanos) {
+    return Math.floorDiv(nanos, 1_000_000);
   }
 
   @Override
   public void close() {
-    isClosed = true;
+    pauseDetector.close();
   }
 }

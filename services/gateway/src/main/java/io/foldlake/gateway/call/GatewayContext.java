@@ -18,10 +18,13 @@ public record GatewayContext(
     DirectMemory memory,
     Semaphore scanPermits,
     CallAdmission admission,
-    GatewayCounters counters) {
+    GatewayCounters counters,
+    PausedWriteGuard pausedWrites) {
 
   public TableHandle openTable(JsonRequest request) {
-    return tables.openTable(request.getName("table"), request.findString("table_id"));
+    TableHandle table = tables.openTable(request.getName("table"), request.findString("table_id"));
+    PausedWriteGuard.checkCurrentAction();
+    return table;
   }
 
   /** Opens the table, and checks that the request's {@code snapshot_id} is one of its own. */

@@ -12,6 +12,7 @@ import io.foldlake.gateway.call.FlightCall;
 import io.foldlake.gateway.call.FlightData;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
+import io.foldlake.gateway.call.PausedWriteGuard;
 import io.foldlake.gateway.filter.ColumnBinding;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ public final class CommitReceiver implements CallListener {
   private record FormerSchema(long lastSequence, FoldlakeException refusal) {}
 
   private final FlightCall call;
+  private final PausedWriteGuard pausedWrites;
   private final boolean isStream;
   private final boolean isOrdered;
   private final TableHandle table;
@@ -123,6 +126,7 @@ public final class CommitReceiver implements CallListener {
     checkBaseSnapshotId(defaultBaseSnapshotId);
     this.tableName = request.getName("table");
     this.call = call;
+    this.pausedWrites = context.pausedWrites();
     this.isStream = isStream;
     this.isOrdered = request.getFlag("ordered") || isStream;
     TableDefinition definition =
@@ -373,6 +377,11 @@ public final class CommitReceiver implements CallListener {
     }
     if (baseSnapshotId != null) {
       commit.setBaseSnapshot(baseSnapshotId);
+    }
+    if (writerId == null) {
+      BooleanSupplier isStale = pausedWrites.createStalenessCheck();
+      PausedWriteGuard.checkRequest(isStale);
+      commit.withholdRowsWhen(isStale);
     }
     // The placeholder is queued first, so that an abort sees the commit before it can take effect.
     CompletableFuture<CommitResult> result = new CompletableFuture<>();

@@ -20,6 +20,7 @@ import io.foldlake.table.metadata.WriteMode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one commit and hands it to the table's channel. */
@@ -98,6 +99,11 @@ final class StagingCommitBuilder implements CommitBuilder {
   @Override
   public void markUnordered() {
     isUnordered = true;
+  }
+
+  @Override
+  public void withholdRowsWhen(BooleanSupplier isStale) {
+    staged.setStalenessCheck(isStale);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.foldlake.table.metadata.WriteMode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One commit that is being received. Not thread-safe. Closing it before {@link #submitCommit}
@@ -51,6 +52,12 @@ public interface CommitBuilder extends AutoCloseable {
    * epoch, it then cannot follow a takeover, since it can be from the former instance.
    */
   void markUnordered();
+
+  /**
+   * Makes this commit fail with TEMPORARILY_REFUSED if {@code isStale} when an owner fetches its
+   * rows, which is after it has got its position among the other commits.
+   */
+  void withholdRowsWhen(BooleanSupplier isStale);
 
   /**
    * Makes this commit fail with {@link CommitConflictException} if a key that it writes has another

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class StagedCommit {
   private boolean hasSpillSpace;
   private WriteMode writeMode = WriteMode.DEFAULT;
   private @Nullable RestoreSummary restoreSummary;
+  private BooleanSupplier stalenessCheck = () -> false;
   private long sizeBytes;
   private long rowCount;
   private long reservedBytes;
@@ -81,6 +83,15 @@ public final class StagedCommit {
   WriteMode getWriteMode(@Nullable TableSchema fetchedSchema) {
     return writeMode.omitAddedColumns(
         receivedSchema, Objects.requireNonNullElse(fetchedSchema, definition.schema()));
+  }
+
+  public void setStalenessCheck(BooleanSupplier check) {
+    stalenessCheck = check;
+  }
+
+  /** Returns whether owners must no longer get the rows. */
+  boolean isStale() {
+    return stalenessCheck.getAsBoolean();
   }
 
   long getSizeBytes() {

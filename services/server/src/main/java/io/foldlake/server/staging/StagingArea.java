@@ -130,6 +130,7 @@ public final class StagingArea {
       int previousRowCount = selection.getRowCount();
       StagedCommit commit = commits.get(stageId);
       if (commit == null
+          || commit.isStale()
           || !selectCommitRows(stageId, commit, ranges[index], selection, request.bucketCount())) {
         lostStageIds.add(stageId);
       } else {
