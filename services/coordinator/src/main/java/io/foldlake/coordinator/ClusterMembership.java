@@ -1,9 +1,12 @@
 package io.foldlake.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
@@ -36,6 +39,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private final PeerMonitor peerMonitor;
   private final NodeInfo localNode;
   private final @Nullable String objectStore;
+  private final @Nullable Runnable admissionCheck;
   private final SharedRead<ClusterView> viewRead = new SharedRead<>(this::fetchView);
   private final CompletableFuture<Void> registration = new CompletableFuture<>();
   private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
@@ -47,6 +51,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile long viewVersion = ViewDelta.NO_VERSION;
   private volatile @Nullable StorageStatus storageStatus;
   private volatile long answeredAtNanos;
+  private volatile boolean isAdmitted;
   private volatile boolean isClosed;
   private volatile boolean isStopping;
 
@@ -60,7 +65,12 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private long suspicionVersion = -1;
 
   private ClusterMembership(
-      CoordinatorClient client, NodeInfo localNode, @Nullable String objectStore) {
+      CoordinatorClient client,
+      NodeInfo localNode,
+      @Nullable String objectStore,
+      @Nullable Runnable admissionCheck) {
+    this.admissionCheck = admissionCheck;
+    isAdmitted = admissionCheck == null;
     this.client = client;
     this.localNode = localNode;
     this.objectStore = objectStore;
@@ -69,17 +79,22 @@ public final class ClusterMembership implements Membership, AutoCloseable {
 
   /** Returns without blocking. The view is empty until {@link #awaitRegistration} succeeds. */
   public static ClusterMembership start(CoordinatorClient client, NodeInfo localNode) {
-    return start(client, localNode, null);
+    return start(client, localNode, null, null);
   }
 
   /**
    * Starts a node of a cluster that keeps its objects in {@code objectStore}, or for null in the
-   * file service.
+   * file service. The node neither registers nor gets a view before {@code admissionCheck} has
+   * returned, which is repeated after a retryable error.
    */
   public static ClusterMembership start(
-      CoordinatorClient client, NodeInfo localNode, @Nullable String objectStore) {
+      CoordinatorClient client,
+      NodeInfo localNode,
+      @Nullable String objectStore,
+      @Nullable Runnable admissionCheck) {
     Limits.checkCommand(new Command.RegisterNode(localNode, objectStore));
-    ClusterMembership membership = new ClusterMembership(client, localNode, objectStore);
+    ClusterMembership membership =
+        new ClusterMembership(client, localNode, objectStore, admissionCheck);
     client.getScheduler().execute(WorkClass.CONTROL, membership::sendHeartbeats);
     client
         .getTransport()
@@ -160,6 +175,11 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   }
 
   private ClusterView fetchView() {
+    if (!isAdmitted) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "nodeId=%s has not joined the cluster yet".formatted(localNode.nodeId()));
+    }
     applyUpdate(client.readState(CoordinatorProtocol.GET_VIEW, "", _ -> viewVersion));
     return view;
   }
@@ -190,6 +210,10 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     boolean isRegistered = false;
     while (!isClosed) {
       try {
+        if (!isAdmitted) {
+          requireNonNull(admissionCheck).run();
+          isAdmitted = true;
+        }
         if (!isRegistered || (isLastHeartbeatAnswered && isIdAbandoned())) {
           isLastHeartbeatAnswered = false;
           client.submitCommand(new Command.RegisterNode(localNode, objectStore));
@@ -205,7 +229,11 @@ public final class ClusterMembership implements Membership, AutoCloseable {
         isLastHeartbeatAnswered = true;
         registration.complete(null);
       } catch (FoldlakeException e) {
-        LOG.warn("nodeId={} cannot reach the coordinator: {}", localNode.nodeId(), e.getMessage());
+        LOG.warn(
+            "nodeId={} cannot {}: {}",
+            localNode.nodeId(),
+            isAdmitted ? "reach the coordinator" : "join the cluster",
+            e.getMessage());
         if (!e.getCode().isRetryable() && registration.completeExceptionally(e)) {
           return;
         }

@@ -15,6 +15,7 @@ import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.monitoring.WaitRecorder;
 import io.foldlake.recovery.CatalogChecker;
 import io.foldlake.recovery.CatalogCopier;
+import io.foldlake.recovery.ClusterAdmission;
 import io.foldlake.recovery.FencedObjectStore;
 import io.foldlake.recovery.PlacementHistory;
 import io.foldlake.recovery.RecoveryService;
@@ -162,10 +163,21 @@ public final class Node implements AutoCloseable {
             config.roles(),
             config.failureDomain(),
             false);
+    ClusterAdmission admission =
+        hasRole(NodeRole.STORAGE)
+            ? new ClusterAdmission(
+                transport,
+                coordinator,
+                config.nodeId(),
+                new LocalDisk(config.dataDirectory().resolve("storage")))
+            : null;
     ClusterMembership startedMembership =
         addComponent(
             ClusterMembership.start(
-                coordinator, localNode, Objects.toString(config.objectStore(), null)));
+                coordinator,
+                localNode,
+                Objects.toString(config.objectStore(), null),
+                admission == null ? null : admission.findCheck()));
     RemovedNodes.startRecording(scheduler, startedMembership, config.dataDirectory());
     WaitRecorder waits = addComponent(new WaitRecorder(scheduler, transport.getLocalAddress()));
     waits.startPauseDetection();
@@ -211,6 +223,7 @@ public final class Node implements AutoCloseable {
                   startedMembership,
                   SpannedDisk.spanRoots(roots),
                   new ChangelogProjector()));
+      Objects.requireNonNull(admission).guardStorage(storageNode);
       storageNode.joinAfter(clusterRecord);
       storageNode.start(new OrphanCollectionClient(transport, startedMembership)::collectOrphans);
       if (!config.getMemoryPlan().hasTableRole() && !hasRole(NodeRole.COORDINATOR)) {

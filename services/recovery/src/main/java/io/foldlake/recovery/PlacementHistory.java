@@ -132,7 +132,7 @@ public final class PlacementHistory {
     }
   }
 
-  private static List<Entry> readEntries(Disk disk) {
+  static List<Entry> readEntries(Disk disk) {
     try (Disk.InputFile file = disk.openFile(PATH)) {
       var content = ByteBuffer.allocate(Math.toIntExact(disk.getFileSizeBytes(PATH)));
       file.read(content, 0);

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class RepairLoop {
   private final LocalObjects objects;
   private final PlacementFence fence;
   private final Consumer<String> damagedCopyHandler;
+  private final Predicate<String> isRetained;
 
   // Guarded by this.
   private Set<String> requestedNames = new LinkedHashSet<>();
@@ -86,7 +88,9 @@ final class RepairLoop {
       StorageCluster cluster,
       LocalObjects objects,
       PlacementFence fence,
-      Consumer<String> damagedCopyHandler) {
+      Consumer<String> damagedCopyHandler,
+      Predicate<String> isRetained) {
+    this.isRetained = isRetained;
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.objects = objects;
@@ -227,7 +231,7 @@ final class RepairLoop {
     // The offer shows whether any replica has an intact copy.
     objects.getDamagedNames().stream().limit(MAX_PENDING_COUNT / 2).forEach(pendingNames::add);
     collections.beginPass();
-    RepairPass pass = new RepairPass(cluster, objects, placement, collections);
+    RepairPass pass = new RepairPass(cluster, objects, placement, collections, isRetained);
     pass.offerCopies(pendingNames);
     offerBacklog(pass, isFullPass);
     // With a backlog, any pending name can be one that was on disk at the fence.

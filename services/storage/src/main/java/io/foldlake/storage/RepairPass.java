@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,7 @@ final class RepairPass {
   private final LocalObjects objects;
   private final Placement placement;
   private final OrphanCollections collections;
+  private final Predicate<String> isRetained;
   private final Set<String> failedNodeIds = ConcurrentHashMap.newKeySet();
   private final List<String> trimmableNames = new ArrayList<>();
   private final List<String> deletedNames = new ArrayList<>();
@@ -59,7 +61,9 @@ final class RepairPass {
       StorageCluster cluster,
       LocalObjects objects,
       Placement placement,
-      OrphanCollections collections) {
+      OrphanCollections collections,
+      Predicate<String> isRetained) {
+    this.isRetained = isRetained;
     this.collections = collections;
     this.cluster = cluster;
     this.objects = objects;
@@ -174,7 +178,8 @@ final class RepairPass {
       return true;
     }
     boolean isComplete = isPresentOnOtherReplicas(copy);
-    if (isComplete && copy.replicaIds().contains(cluster.getLocalNodeId())) {
+    if (isComplete
+        && (copy.replicaIds().contains(cluster.getLocalNodeId()) || isRetained.test(copy.name()))) {
       return true;
     }
     if (isComplete) {

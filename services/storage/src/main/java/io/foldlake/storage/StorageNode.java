@@ -1,8 +1,8 @@
 package io.foldlake.storage;
 
+import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.PlacementGroup;
-import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -30,6 +30,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +72,8 @@ public final class StorageNode implements AutoCloseable {
 
   private volatile CompletableFuture<?> clusterRecord = CompletableFuture.completedFuture(null);
 
+  private volatile BiPredicate<ClusterView, String> retention = (_, _) -> false;
+
   private interface DiskHandler<Q, R> {
     R handleRequest(Q request) throws IOException;
   }
@@ -98,7 +101,9 @@ public final class StorageNode implements AutoCloseable {
     diskProbe = new DiskProbe(space);
     reclaimReserve = new ReclaimReserve(disk, space);
     PlacementFence fence = new PlacementFence(disk);
-    repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);
+    repairLoop =
+        new RepairLoop(
+            scheduler, cluster, objects, fence, this::restoreDamagedCopy, this::isCopyRetained);
     uploads = new UploadReceiver(scheduler, cluster, objects, space, fence, this::handleStoredCopy);
     fetcher =
         new CopyFetcher(scheduler, cluster, objects, space, fence, uploads, this::handleStoredCopy);
@@ -130,6 +135,25 @@ public final class StorageNode implements AutoCloseable {
   public void joinAfter(CompletableFuture<?> record) {
     clusterRecord = record;
     var _ = record.thenRunAsync(this::reportStatus, scheduler::execute);
+  }
+
+  /** Makes repair trim no copy whose name {@code retention} accepts, until the node is drained. */
+  public void retainCopies(BiPredicate<ClusterView, String> retention) {
+    this.retention = retention;
+  }
+
+  private boolean isCopyRetained(String name) {
+    return retention.test(membership.getView(), name) && !hasLeftForDrain();
+  }
+
+  /** Returns the namespaces that have a copy or a directory. Throws TEMPORARILY_REFUSED. */
+  public List<String> listNamespaces() {
+    try {
+      return objects.getListings().listNamespaces();
+    } catch (IOException e) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED, "cannot list the stored objects: " + e, e);
+    }
   }
 
   /** Starts repair, scrubbing and status reports. Does not block. */
@@ -175,12 +199,18 @@ public final class StorageNode implements AutoCloseable {
         !clusterRecord.isDone());
   }
 
+  private boolean hasLeftForDrain() {
+    return membership.getLocalNode().isDraining()
+        && cluster.getPlacement().getMap().getCurrentGeneration().members().stream()
+            .noneMatch(member -> cluster.isLocal(member.nodeId()));
+  }
+
   private boolean isDrained() {
-    PlacementMap.Generation generation = cluster.getPlacement().getMap().getCurrentGeneration();
+    long generationVersion = cluster.getPlacement().getGenerationVersion();
     try {
-      return membership.getLocalNode().isDraining()
-          && generation.members().stream().noneMatch(member -> cluster.isLocal(member.nodeId()))
-          && repairLoop.getRepairedVersion() == generation.version()
+      return hasLeftForDrain()
+          && repairLoop.getRepairedVersion() == generationVersion
+          && cluster.getPlacement().getGenerationVersion() == generationVersion
           && objects.isEmpty();
     } catch (IOException e) {
       LOG.debug("Cannot list the copies of the draining node", e);

@@ -8,6 +8,7 @@ import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.recovery.CatalogChecker;
 import io.foldlake.recovery.CatalogCopier;
+import io.foldlake.recovery.ClusterAdmission;
 import io.foldlake.recovery.PlacementHistory;
 import io.foldlake.recovery.RecoveryService;
 import io.foldlake.rpc.Transport;
@@ -224,16 +225,20 @@ final class SimulatedNode {
     }
     CoordinatorClient coordinator =
         new CoordinatorClient(transport, started, cluster.listCoordinatorAddresses());
+    List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
+    var admission = new ClusterAdmission(transport, coordinator, nodeId, roots.getFirst());
     ClusterMembership membership =
         ClusterMembership.start(
             coordinator,
-            new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, failureDomain, false));
-    List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
+            new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, failureDomain, false),
+            null,
+            admission.findCheck());
     CompletableFuture<?> clusterRecord =
         PlacementHistory.startRecording(started, transport, membership, coordinator, roots);
     storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
+    admission.guardStorage(storage);
     storage.joinAfter(clusterRecord);
     storage.start(new OrphanCollectionClient(transport, membership)::collectOrphans);
     store = new ReplicatedObjectStore(started, transport, membership, storage);
