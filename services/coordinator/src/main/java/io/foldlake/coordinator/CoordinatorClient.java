@@ -57,6 +57,7 @@ public final class CoordinatorClient implements Coordinator {
   private final HeadUpdateBatcher headUpdates = new HeadUpdateBatcher(this::submitCommand);
   private long nextSequence;
   private volatile Consumer<@Nullable String> catalogWriter = _ -> {};
+  private volatile Runnable headReadCheck = () -> {};
   private volatile boolean hasSeenOpenCatalog;
   private volatile boolean isCatalogCheckPending;
   private volatile TokenList cachedTokens = new TokenList(-1, ViewDelta.NO_VERSION, null);
@@ -93,6 +94,11 @@ public final class CoordinatorClient implements Coordinator {
   /** Sets the action of {@link #copyCatalog}, on a node that has an object store. */
   public void setCatalogWriter(Consumer<@Nullable String> writer) {
     catalogWriter = writer;
+  }
+
+  /** Sets a check that precedes each read of a table's head. It can block, and throws to refuse. */
+  public void setHeadReadCheck(Runnable check) {
+    headReadCheck = check;
   }
 
   @Override
@@ -257,11 +263,13 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState getTable(String tableId) {
+    headReadCheck.run();
     return getTableReader(new TableKey(tableId, false)).getValue().requireConfirmed();
   }
 
   @Override
   public TableState.TableHead getHead(String tableId) {
+    headReadCheck.run();
     TableState.TableHead head =
         readState(CoordinatorProtocol.GET_HEAD, tableId, _ -> ViewDelta.NO_VERSION);
     // getTable refuses an unconfirmed head.
@@ -270,6 +278,7 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState getTableByName(String tableName) {
+    headReadCheck.run();
     return getTableReader(new TableKey(tableName, true)).getValue().requireConfirmed();
   }
 

@@ -243,7 +243,9 @@ public final class Node implements AutoCloseable {
                 coordinator,
                 openRemoteStore(config.objectStore(), scheduler, statistics));
         storeCheck = check;
-        store = addComponent(new FencedObjectStore(check, coordinator, scheduler));
+        var fencedStore = addComponent(new FencedObjectStore(check, coordinator, scheduler));
+        coordinator.setHeadReadCheck(fencedStore::checkLease);
+        store = fencedStore;
       }
       var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);

@@ -83,6 +83,9 @@ public final class CatalogRecovery {
     writeMarkers(plan, false);
     if (plan.survey().getListing().nodeIds() == null) {
       // A cluster that shares a store without nodes can have run until it found the marker.
+      if (!plan.clusterIds().isEmpty()) {
+        context.scheduler().sleep(FencedObjectStore.LEASE_EXPIRY_DELAY);
+      }
       plan = planRecovery(status, allowsMissingNodes);
     }
     return applyPlan(plan, allowsMissingNodes);

@@ -1,7 +1,9 @@
 package io.foldlake.recovery;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.SharedRead;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.store.ObjectStore;
@@ -19,20 +21,31 @@ import java.util.Set;
  *
  * <p>A recovery stores its {@link RecoveryMarker} before it lists the objects. A manifest or
  * catalog copy that is followed by a listing without the marker is therefore recovered. Likewise,
- * names that are chosen before such a listing include none of the successor's.
+ * names that are chosen before such a listing include none of the successor's. Such a listing is
+ * also a lease on the heads, and the recovery serves no table before all leases have ended.
  */
 public final class FencedObjectStore implements ObjectStore, AutoCloseable {
-  /** Bounds the time for which a cluster that writes nothing answers reads after its recovery. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  /** Counts from the start of a listing. The poll renews it before a read has to. */
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(15);
+
+  /** The time after a recovery's marker in which a lease can last, on a clock that is 5% slow. */
+  static final Duration LEASE_EXPIRY_DELAY = LEASE_DURATION.plus(LEASE_DURATION.dividedBy(20));
 
   private final StoreIdentityCheck identityCheck;
   private final Coordinator coordinator;
   private final PeriodicTask task;
+  private final Scheduler scheduler;
+  private final SharedRead<Boolean> leaseRenewal = new SharedRead<>(this::renewLease);
+  private volatile long leaseEndNanos;
 
   public FencedObjectStore(
       StoreIdentityCheck identityCheck, Coordinator coordinator, Scheduler scheduler) {
     this.identityCheck = identityCheck;
     this.coordinator = coordinator;
+    this.scheduler = scheduler;
+    leaseEndNanos = scheduler.getNanoTime();
     task = new PeriodicTask(scheduler, "look for a recovery", POLL_INTERVAL, this::pollMarkers);
     task.start();
   }
@@ -47,7 +60,36 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
+  /** Throws TEMPORARILY_REFUSED if another cluster can have a later head of this one's tables. */
+  public void checkLease() {
+    if (hasLease()) {
+      return;
+    }
+    try {
+      var _ = leaseRenewal.getValue();
+    } catch (FoldlakeException e) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the object store has not confirmed for %d s that this cluster owns its tables: %s"
+              .formatted(LEASE_DURATION.toSeconds(), e.getDetail()),
+          e);
+    }
+  }
+
+  private boolean hasLease() {
+    return scheduler.getNanoTime() - leaseEndNanos < 0;
+  }
+
+  /** A listing that starts after the call covers it, however long it takes. */
+  private boolean renewLease() {
+    if (!hasLease()) {
+      checkNotSuperseded();
+    }
+    return true;
+  }
+
   private void checkNotSuperseded() {
+    long startNanos = scheduler.getNanoTime();
     String clusterId = coordinator.getClusterId();
     List<RecoveryMarker> markers = RecoveryMarker.listMarkers(getStore());
     try {
@@ -56,6 +98,7 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
       coordinator.markCatalogOutdated();
       throw e;
     }
+    leaseEndNanos = startNanos + LEASE_DURATION.toNanos();
   }
 
   @Override

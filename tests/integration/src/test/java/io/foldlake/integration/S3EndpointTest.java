@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDiagnosis;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
@@ -175,6 +176,39 @@ class S3EndpointTest {
 
         isProxyFailing = false;
         ProcessCluster.waitUntil(() -> listProblemCodes(client).isEmpty());
+      }
+    }
+  }
+
+  @Test
+  void answersNoReadFromItsCachesAfterARecoveryThatItCannotSee() throws Exception {
+    try (var proxy = new ServerSocket(0, 50, LOOPBACK)) {
+      Thread.startVirtualThread(() -> forwardConnections(proxy));
+      overrideEndpoint(proxy.getLocalPort());
+      try (var former = startCluster(1);
+          var formerClient =
+              FoldlakeClient.connectTo(
+                  ClientOptions.forEndpoints(former.getEndpoints())
+                      .withRetryTimeout(Duration.ofSeconds(5)))) {
+        Map<Long, Long> rows = createTableWithRows(formerClient);
+        Table formerTable = formerClient.openTable("counters");
+        assertThat(CounterTable.scanRows(formerTable, ScanRequest.ALL_ROWS)).isEqualTo(rows);
+        isProxyFailing = true;
+        restoreEndpoint();
+
+        try (var successor =
+                LocalCluster.startCluster(
+                    directory.resolve("successor"),
+                    1,
+                    "--object-store=" + former.getConfig(0).objectStore());
+            var client = FoldlakeClient.connectTo(successor.getEndpoints().getFirst())) {
+          client.recoverTables(false, false);
+          CounterTable.commitChanges(client, client.openTable("counters"), new Random(2), 1, rows);
+
+          assertThatThrownBy(() -> CounterTable.scanRows(formerTable, ScanRequest.ALL_ROWS))
+              .hasMessageContainingAll("TEMPORARILY_REFUSED", "the object store has not confirmed");
+          assertThat(listProblemCodes(formerClient)).contains("table_unreadable");
+        }
       }
     }
   }

@@ -41,7 +41,10 @@ class S3RecoveryTest {
         var client = FoldlakeClient.connectTo(successor.getEndpoints().getFirst())) {
       Table formerTable = CounterTable.createTable(formerClient, "counters", Map.of());
       CounterTable.commitChanges(formerClient, formerTable, random, 2, expectedRows);
+      assertThat(CounterTable.scanRows(formerTable, ScanRequest.ALL_ROWS)).isEqualTo(expectedRows);
       client.recoverTables(false, false);
+      assertThatThrownBy(() -> CounterTable.scanRows(formerTable, ScanRequest.ALL_ROWS))
+          .hasMessageContaining("has moved the tables");
       Table table = client.openTable("counters");
       CounterTable.commitChanges(client, table, random, 2, expectedRows);
 
