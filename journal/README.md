@@ -12,6 +12,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Many active tables](many-tables.md)
 - [The cost of a snapshot with up to 1,000 owners](many-owners.md)
 - [Runs of `dunmore` with parallel readers](dunmore-runs.md)
+- [Where the time goes in `dunmore`](time-breakdown.md)
 - [The commit path beside 0.1.0](commit-path-comparison.md)
 - [Cheap messages](cheap-messages.md), [the compilation policy](compilation-policy.md) and [the first seconds](first-seconds.md)
 - [One put for each owner and snapshot](batched-puts.md)
