@@ -1,6 +1,7 @@
 """Rows that expire by the table options row_ttl and row_ttl_column."""
 
 import datetime
+import itertools
 import time
 import uuid
 
@@ -90,3 +91,25 @@ def test_restored_backup_has_all_rows_in_its_tag(client, table, run_command):
     restored = client.open_table("restored_ttl")
     assert restored.scan_rows(tag="nightly").to_arrow().to_pylist() == rows
     assert restored.describe_table()["options"].items() >= TTL_OPTIONS.items()
+
+
+@pytest.mark.parametrize(("row_count", "column_count", "text_size"), [(6000, 1000, 0), (200, 0, 200_000)])
+def test_sizes_a_commit_by_the_rows_that_it_deletes(client, run_command, row_count, column_count, text_size):
+    columns = {
+        "id": range(row_count),
+        "seen": [datetime.date(2001, 1, 1)] * row_count,
+        "text": [str(key).ljust(text_size) for key in range(row_count)],
+        **{f"number_{index}": pa.nulls(row_count, pa.int64()) for index in range(column_count)},
+    }
+    rows = pa.table(columns)
+    table = client.create_table(f"wide_{uuid.uuid4().hex}", rows, "id")
+    table.upsert_rows(rows)
+    first_id = table.alter_table(options=TTL_OPTIONS)
+
+    assert run_command("table", "expire", table.name).stderr == ""
+
+    snapshot_ids = range(first_id, table.describe_table()["snapshot_id"] + 1)
+    counts = [table.scan_rows(["id"], snapshot_id=each).to_arrow().num_rows for each in snapshot_ids]
+    assert (counts[0], counts[-1]) == (row_count, 0)
+    max_deleted_count = max(before - after for before, after in itertools.pairwise(counts))
+    assert max_deleted_count * (8 * column_count + text_size) <= 16 << 20

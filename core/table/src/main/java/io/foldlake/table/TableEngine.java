@@ -307,6 +307,16 @@ public final class TableEngine {
     return !compactionManager.getFinishedCompactions().isEmpty();
   }
 
+  /** Returns whether large merges wait, because one has recently filled the disks. */
+  public boolean areMergesPostponed() {
+    return compactionManager.areMergesPostponed();
+  }
+
+  /** Returns whether only postponed merges remain of the full merges that were last requested. */
+  public boolean isFullMergePostponed() {
+    return compactionManager.isFullMergePostponed();
+  }
+
   /** Returns whether any compaction is planned, running or waiting for installation. */
   public boolean hasPendingCompactions() {
     return compactionManager.hasPendingCompactions();

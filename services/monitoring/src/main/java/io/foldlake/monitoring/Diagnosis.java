@@ -43,6 +43,7 @@ final class Diagnosis {
       diagnosis.checkDisks();
       diagnosis.checkDrains();
       diagnosis.checkBackpressure();
+      diagnosis.checkJobs();
       diagnosis.checkClocks();
       LatencyDiagnosis.findProblem(report.activity(), report.timeMillis())
           .ifPresent(diagnosis.problems::add);
@@ -280,6 +281,21 @@ final class Diagnosis {
           "Calls refused with BACKPRESSURE in the last minute: %d. Clients retry them."
               .formatted(refusedCount),
           "Resolve full disks and compaction that is behind, if listed. Otherwise the gateways or workers are saturated: add nodes or memory, or lower the write rate.");
+    }
+  }
+
+  private void checkJobs() {
+    List<String> nodeIds =
+        listNodeIds(node -> {
+          NodeUsage usage = report.activity().usage().get(node.id());
+          return usage != null && usage.postponedJobCount() > 0;
+        });
+    if (!nodeIds.isEmpty()) {
+      addProblem(
+          Code.JOBS_POSTPONED,
+          describeNodes(nodeIds, "postponing merges or row expiry that lacked disk space or failed")
+              + ".",
+          "The node's log names the tables and the cause. Free or add disk space: a merge needs the size of its bucket, and expiry that of its rows until their changelog expires.");
     }
   }
 

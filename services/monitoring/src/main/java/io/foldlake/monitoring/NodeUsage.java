@@ -20,12 +20,14 @@ record NodeUsage(
     long residentBytes,
     long rowFileBytes,
     long spillBytes,
+    long postponedJobCount,
     double[] classCpuCores,
     long[] sentByteRates,
     long[] receivedByteRates,
     long[] writtenByteRates) {
   private static final String ROW_FILE_GAUGE = "row_file_bytes";
   private static final String SPILL_GAUGE = "spill_used_bytes";
+  private static final String POSTPONED_JOB_GAUGE = "postponed_jobs";
   private static final List<String> WORK_CLASSES =
       Arrays.stream(WorkClass.values()).map(WorkClass::getLabel).toList();
 
@@ -59,7 +61,7 @@ record NodeUsage(
   /** Returns the counters that {@link #computeUsage} reads. */
   static Set<String> listUsedCounters() {
     Set<String> names = new HashSet<>(CPU_COUNTERS);
-    names.addAll(List.of(ROW_FILE_GAUGE, SPILL_GAUGE));
+    names.addAll(List.of(ROW_FILE_GAUGE, SPILL_GAUGE, POSTPONED_JOB_GAUGE));
     Stream.of(SENT_COUNTERS, RECEIVED_COUNTERS, WRITTEN_COUNTERS)
         .flatMap(List::stream)
         .forEach(names::addAll);
@@ -84,6 +86,7 @@ record NodeUsage(
         sample.residentBytes(),
         sample.counters().getOrDefault(ROW_FILE_GAUGE, 0L),
         sample.counters().getOrDefault(SPILL_GAUGE, 0L),
+        sample.counters().getOrDefault(POSTPONED_JOB_GAUGE, 0L),
         classCpuCores,
         sumRates(SENT_COUNTERS, getRate),
         sumRates(RECEIVED_COUNTERS, getRate),

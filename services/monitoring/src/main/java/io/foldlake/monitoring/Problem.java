@@ -53,6 +53,7 @@ record Problem(
     SLOW_COMMITS(Severity.WARNING),
     BACKPRESSURE(Severity.WARNING),
     COMPACTION_BEHIND(Severity.WARNING),
+    JOBS_POSTPONED(Severity.WARNING),
     CLOCK_JUMPED(Severity.WARNING),
     CONSUMER_LAGGING(Severity.WARNING),
     COMMITS_DELAYED(Severity.INFO),

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class DiagnosisTest {
   private final List<ClusterReport.Node> nodes = new ArrayList<>();
   private final List<ClusterReport.Table> tables = new ArrayList<>();
   private final List<Activity.Point> points = new ArrayList<>();
+  private Map<String, NodeUsage> usage = Map.of();
   private int replicaCount = 3;
   private String catalogProblem;
   private List<String> possibleLosses = List.of();
@@ -118,6 +120,15 @@ class DiagnosisTest {
         .contains("CLOCK_JUMPED", "1h", "foldlake cluster confirm-clocks");
   }
 
+  @Test
+  void reportsPostponedJobs() {
+    var sample =
+        new NodeSample(1, 0, 0, new TreeMap<>(Map.of("postponed_jobs", 1L)), new TreeMap<>(), null);
+    usage = Map.of("n1", NodeUsage.computeUsage(0, ActivityHistory.trimSample(sample), _ -> 0));
+
+    assertThat(findProblems()).singleElement().asString().contains("JOBS_POSTPONED", "Node n1");
+  }
+
   private ClusterReport createReport() {
     return new ClusterReport(
         NOW_MILLIS,
@@ -134,7 +145,7 @@ class DiagnosisTest {
         fileState,
         nodes,
         tables,
-        new Activity(2000, points, NodeUsage.CLASSES, Map.of(), List.of()));
+        new Activity(2000, points, NodeUsage.CLASSES, usage, List.of()));
   }
 
   @Test

@@ -12,8 +12,8 @@ import java.time.Duration;
  * @param prepareBytes heap for chunks that are being prepared
  * @param spillThresholdBytes the size from which a commit is written to spill files
  * @param maxChunkBytes the staged size at which a chunk is split to bound memory
- * @param largeCommitBytes the staged size from which a commit is prepared while other commits are
- *     published
+ * @param largeCommitBytes the size of its rows, or of their before-images, from which a commit is
+ *     prepared while other commits are published
  * @param bytesPerOwner the table size that justifies one more owner
  * @param idleTimeout how long a gateway keeps a table active after its last use
  * @param overlapInterval the time after the close of a group from which another can join it in

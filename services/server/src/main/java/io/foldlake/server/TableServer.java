@@ -26,6 +26,7 @@ public final class TableServer implements AutoCloseable {
   private final TableRegistry registry;
   private final ClusterTableService tableService;
   private final ScanService scans;
+  private final RowExpirySchedule rowExpiry;
   private final List<PeriodicTask> periodicTasks;
   private final StagingArea stagingArea;
   private final @Nullable OwnerService owner;
@@ -51,7 +52,7 @@ public final class TableServer implements AutoCloseable {
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
     context.transport().register(RoundHistory.SUMMARIZE, counters.getRounds()::summarizeRounds);
-    var rowExpiry = new RowExpirySchedule(context, registry, tableService, counters);
+    rowExpiry = new RowExpirySchedule(context, registry, tableService, counters);
     periodicTasks =
         List.of(
             new PeriodicTask(
@@ -80,6 +81,12 @@ public final class TableServer implements AutoCloseable {
     counts.putAll(registry.getMemory().getCounters());
     counts.putAll(registry.getMetadata().getCounters());
     counts.put("spill_used_bytes", stagingArea.getSpilledBytes());
+    counts.put(
+        "postponed_jobs",
+        rowExpiry.countPostponedTables()
+            + registry.listTables().stream()
+                .filter(table -> table.engine().areMergesPostponed())
+                .count());
     if (committers != null) {
       counts.put("active_tables", (long) committers.getActiveTableCount());
     }

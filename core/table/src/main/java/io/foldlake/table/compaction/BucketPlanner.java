@@ -30,6 +30,7 @@ final class BucketPlanner {
   private final BucketState state;
   private final SizeLimits limits;
   private final MergePolicy policy;
+  private final long maxMergeBytes;
   private final long[] runBytes;
   private final boolean[] isBusy;
   private final List<CompactionPlan> plans = new ArrayList<>();
@@ -48,7 +49,9 @@ final class BucketPlanner {
       BucketState state,
       List<Compaction> pendingCompactions,
       SizeLimits limits,
-      MergePolicy policy) {
+      MergePolicy policy,
+      long maxMergeBytes) {
+    this.maxMergeBytes = maxMergeBytes;
     this.definition = definition;
     keepsTombstones = definition.options().merge().keepsTombstones();
     this.state = state;
@@ -93,7 +96,7 @@ final class BucketPlanner {
       planMerge(limits.getSmallMergeBytes(), maxDeadFraction);
     }
     if (isUrgent || allowsLarge) {
-      planMerge(Long.MAX_VALUE, maxDeadFraction);
+      planMerge(maxMergeBytes, maxDeadFraction);
     }
   }
 
@@ -164,7 +167,9 @@ final class BucketPlanner {
     if (state.isFullyMerged(definition) && !state.hasOutdatedSlices(definition)) {
       return true;
     }
-    if (hasCompaction || (!allowsLarge && sizeBytes > limits.getSmallMergeBytes())) {
+    if (hasCompaction
+        || (!allowsLarge && sizeBytes > limits.getSmallMergeBytes())
+        || !fitsFullMerge()) {
       return false;
     }
     long reusableBytes = limits.getReusableSliceBytes();
@@ -181,6 +186,11 @@ final class BucketPlanner {
     return true;
   }
 
+  /** Only the live rows take new space. */
+  boolean fitsFullMerge() {
+    return (double) sizeBytes * state.liveRowCount() / Math.max(1, rowCount) <= maxMergeBytes;
+  }
+
   /**
    * Reclaims the space of tombstones by a full merge, or that of superseded rows by rewriting one
    * slice.
@@ -189,7 +199,9 @@ final class BucketPlanner {
     if (hasCompaction) {
       return;
     }
-    if (!keepsTombstones && isWorthReclaiming(tombstoneCount, rowCount, sizeBytes)) {
+    if (!keepsTombstones
+        && isWorthReclaiming(tombstoneCount, rowCount, sizeBytes)
+        && fitsFullMerge()) {
       planFullMerge(allowsLarge);
       return;
     }

@@ -1,5 +1,6 @@
 package io.foldlake.table.compaction;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
@@ -19,13 +20,16 @@ public final class CompactionBatch {
   private final TableDefinition definition;
   private final List<Compaction> compactions;
   private final Object completionLock;
+  private final MergeSizeLimit sizeLimit;
 
   CompactionBatch(
       SliceStore store,
       PositionStore positionStore,
       TableDefinition definition,
       List<Compaction> compactions,
-      Object completionLock) {
+      Object completionLock,
+      MergeSizeLimit sizeLimit) {
+    this.sizeLimit = sizeLimit;
     this.completionLock = completionLock;
     this.store = store;
     this.positionStore = positionStore;
@@ -39,14 +43,37 @@ public final class CompactionBatch {
 
   /**
    * Writes the outputs. A compaction that fails is cancelled, so that its inputs can be planned
-   * again.
+   * again. The files of a large one are deleted.
    */
   public void runCompactions() {
+    UploadQueue uploads = UploadQueue.createBackgroundQueue();
+    long sizeBytes = compactions.getFirst().getPlan().sizeBytes();
     try {
-      mergeAndStore();
+      mergeAndStore(uploads);
+      if (hasOutput()) {
+        sizeLimit.recordSuccess(sizeBytes);
+      }
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.BACKPRESSURE
+          && !isSmall()
+          && !store.getObjects().store().hasSpaceForCommits()) {
+        sizeLimit.recordFullDisks(sizeBytes);
+      }
+      throw e;
     } finally {
-      cancelUnfinishedCompactions();
+      try {
+        // Collection would take minutes to free the space of a large merge.
+        if (!hasOutput() && !isSmall()) {
+          uploads.deleteObjects(store.getObjects().store());
+        }
+      } finally {
+        cancelUnfinishedCompactions();
+      }
     }
+  }
+
+  private boolean hasOutput() {
+    return compactions.stream().anyMatch(compaction -> compaction.getOutput() != null);
   }
 
   public void cancelUnfinishedCompactions() {
@@ -55,8 +82,7 @@ public final class CompactionBatch {
         .forEach(Compaction::cancelMerge);
   }
 
-  private void mergeAndStore() {
-    UploadQueue uploads = UploadQueue.createBackgroundQueue();
+  private void mergeAndStore(UploadQueue uploads) {
     SliceWriter writer =
         new SliceWriter(store, definition, compactions.getFirst().getEpoch(), uploads);
     Map<Compaction, Supplier<Compaction.Output>> merges = new LinkedHashMap<>();

@@ -48,10 +48,12 @@ public final class CompactionManager {
 
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
+  private volatile boolean isFullMergePostponed;
 
   private volatile boolean hasDeferredReleases;
 
   private final LargeMergePacer pacer;
+  private final MergeSizeLimit sizeLimit;
   private long planCount;
   private int plannedBucketCount;
 
@@ -59,6 +61,12 @@ public final class CompactionManager {
     this.store = store;
     this.positionStore = positionStore;
     pacer = new LargeMergePacer(store.getLimits());
+    sizeLimit = new MergeSizeLimit(store.getScheduler(), store.getLimits().getSmallMergeBytes());
+  }
+
+  /** Returns whether large merges wait, because one has recently filled the disks. */
+  public boolean areMergesPostponed() {
+    return sizeLimit.getMaxBytes() < Long.MAX_VALUE;
   }
 
   /** Forgets the obsolete compactions and returns new ones. */
@@ -107,6 +115,11 @@ public final class CompactionManager {
     return isFullMergeWaiting
         || pacer.isThrottling()
         || pendingCompactions.stream().anyMatch(compaction -> !compaction.isCancelled());
+  }
+
+  /** Returns whether only postponed merges remain of the full merges that were last requested. */
+  public boolean isFullMergePostponed() {
+    return isFullMergePostponed;
   }
 
   public long countPendingInputRuns() {
@@ -187,6 +200,7 @@ public final class CompactionManager {
     List<Compaction> planned = new ArrayList<>();
     pacer.startPlan(states);
     boolean hasWaitingFullMerge = false;
+    boolean hasPostponedFullMerge = false;
     boolean isRescaled = definition.bucketCount() > definition.getInitialBucketCount();
     var sharedBudget = new SharedRewriteBudget(limits);
     if (isRescaled) {
@@ -202,9 +216,12 @@ public final class CompactionManager {
               state,
               pendingByBucket.getOrDefault(state.bucket(), List.of()),
               limits,
-              policy);
-      hasWaitingFullMerge |=
-          needsFullMerge.test(state.bucket()) && !planner.planFullMerge(allowsLarge);
+              policy,
+              sizeLimit.getMaxBytes());
+      if (needsFullMerge.test(state.bucket()) && !planner.planFullMerge(allowsLarge)) {
+        hasWaitingFullMerge |= planner.fitsFullMerge();
+        hasPostponedFullMerge |= !planner.fitsFullMerge();
+      }
       planner.planMerges(allowsLarge, needsFullMerge.test(state.bucket()));
       if (largeCount < MAX_PENDING_LARGE_COUNT) {
         planner.planRelocations(vacatedFileIds);
@@ -235,6 +252,7 @@ public final class CompactionManager {
       }
     }
     isFullMergeWaiting = hasWaitingFullMerge;
+    isFullMergePostponed = hasPostponedFullMerge && !hasWaitingFullMerge && largeCount == 0;
     return planned;
   }
 
@@ -260,7 +278,8 @@ public final class CompactionManager {
       group.add(compaction);
     }
     return groups.stream()
-        .map(group -> new CompactionBatch(store, positionStore, definition, group, completionLock))
+        .map(group ->
+            new CompactionBatch(store, positionStore, definition, group, completionLock, sizeLimit))
         .toList();
   }
 }

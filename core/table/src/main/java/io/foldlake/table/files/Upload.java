@@ -78,6 +78,13 @@ final class Upload {
     Futures.join(durability);
   }
 
+  /** Waits until a started put has succeeded or failed. */
+  void awaitEnd() {
+    if (!isDeferred) {
+      var _ = Futures.join(durability.exceptionally(_ -> false));
+    }
+  }
+
   private boolean putObjects() {
     ObjectStore store = objects.store();
     try {

@@ -1,8 +1,10 @@
 package io.foldlake.table.files;
 
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +17,10 @@ public final class UploadQueue {
 
   private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
   private final boolean isBackground;
+
+  /** For a background queue, the names of all its objects. */
+  private final List<String> objectNames = new ArrayList<>();
+
   private long pendingBytes;
   private boolean isTaken;
 
@@ -44,6 +50,9 @@ public final class UploadQueue {
 
   void addObject(TableObjects objects, ObjectRef file, List<ByteBuffer> content) {
     var upload = new Upload(objects, file, content, isBackground);
+    if (isBackground) {
+      objectNames.add(file.getName(objects.tableId()));
+    }
     if (!objects.store().isBatchable(file.sizeBytes())) {
       upload.startPut();
     }
@@ -87,6 +96,14 @@ public final class UploadQueue {
     while (!uploads.isEmpty()) {
       awaitOldestUpload();
     }
+  }
+
+  /** Deletes all objects of a background queue, which no snapshot may name. */
+  public void deleteObjects(ObjectStore store) {
+    // A put that ended after the deletion would leave its object.
+    uploads.forEach(Upload::awaitEnd);
+    uploads.clear();
+    store.delete(objectNames);
   }
 
   private void checkNotTaken() {

@@ -364,7 +364,12 @@ final class ClusterTable implements TableHandle {
   public void expireSnapshots() {
     runMaintenance(CommitterProtocol.MaintenanceTask.EXPIRE);
     if (getDefinition().options().rowTtl() != null) {
-      RowExpiry.expireRows(this, commitTarget.counters()::recordExpiredRows);
+      RowExpiry.expireRows(
+          this,
+          new RowExpiry.Environment(
+              context.scheduler(),
+              context.coordinator(),
+              commitTarget.counters()::recordExpiredRows));
     }
   }
 

@@ -12,13 +12,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of the commits that a server makes itself. */
 final class KeyBatches {
+  private static final long MAX_BATCH_BYTES = 1 << 20;
+
   private KeyBatches() {}
 
+  /** Returns the memory of one delete, which has a null in every column that is no key. */
+  static long estimateDeleteBytes(TableSchema schema) {
+    return Long.BYTES
+        * schema.columns().stream().mapToLong(column -> column.type().countRowSlots()).sum();
+  }
+
   /**
-   * Returns deletes of the first columns of {@code keys}, with {@code versions} in the column
-   * {@code versionIndex}.
+   * Appends deletes of the first columns of {@code keys}, with {@code versions} in the column
+   * {@code versionIndex}, in batches of bounded size.
    */
-  static ChangeBatch createDeletes(
+  static void appendDeletes(
+      CommitBuilder commit,
+      TableSchema schema,
+      RowBatch keys,
+      int versionIndex,
+      @Nullable Column versions) {
+    int batchRowCount =
+        Math.clamp(MAX_BATCH_BYTES / estimateDeleteBytes(schema), 1, Math.max(1, keys.rowCount()));
+    for (int from = 0; from < keys.rowCount(); from += batchRowCount) {
+      int to = Math.min(keys.rowCount(), from + batchRowCount);
+      commit.appendChanges(
+          createDeletes(
+              schema,
+              keys.sliceRows(from, to),
+              versionIndex,
+              versions == null ? null : Columns.sliceRows(versions, from, to)));
+    }
+  }
+
+  private static ChangeBatch createDeletes(
       TableSchema schema, RowBatch keys, int versionIndex, @Nullable Column versions) {
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < schema.columns().size(); index++) {

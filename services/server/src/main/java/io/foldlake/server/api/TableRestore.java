@@ -330,7 +330,7 @@ public final class TableRestore {
   }
 
   private void appendDeletes(RowBatch keys, @Nullable Column versions) {
-    commit.appendChanges(KeyBatches.createDeletes(schema, keys, versionIndex, versions));
+    KeyBatches.appendDeletes(commit, schema, keys, versionIndex, versions);
   }
 
   /**

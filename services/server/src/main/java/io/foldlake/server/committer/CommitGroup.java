@@ -444,7 +444,7 @@ final class CommitGroup {
       delayCommit(commit, "free disk space is at the reserve for compaction");
       return false;
     }
-    if (commit.getDescriptor().sizeBytes() >= limits.largeCommitBytes()) {
+    if (commit.getWorkBytes() >= limits.largeCommitBytes()) {
       if (lastCommitByWriter.containsKey(commit.getDescriptor().writerId())) {
         hasBacklog = true;
       } else {
@@ -496,7 +496,7 @@ final class CommitGroup {
           .add(commit);
     }
     buckets.or(commit.getBuckets());
-    sizeBytes += commit.getDescriptor().sizeBytes();
+    sizeBytes += commit.getWorkBytes();
     boolean canLackSamples =
         commit.getDescriptor().keySamples().size() >= SizeSample.MAX_SPILLED_KEY_SAMPLE_COUNT;
     for (SizeSample sample : commit.getDescriptor().keySamples()) {

@@ -8,6 +8,7 @@ import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.read.BeforeImages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,7 +156,7 @@ final class CommitSequencer {
             return false;
           }
           boolean isSuspected = environment.isNodeSuspected().test(commit.getGatewayNodeId());
-          return commit.getDescriptor().sizeBytes() < largeCommitBytes
+          return commit.getWorkBytes() < largeCommitBytes
               ? isSuspected
               : commit.hasGatewayFailed(isSuspected, closeNanos);
         },
@@ -172,6 +173,9 @@ final class CommitSequencer {
    * follows any other result.
    */
   @Nullable CommitGroup closeGroup(Snapshot head, long maxGroupBytes, long closeNanos) {
+    long rowCount = head.countLiveRows();
+    long rowBytes = BeforeImages.estimateRowBytes(head);
+    pendingCommits.forEach(commit -> commit.estimateBeforeImages(rowCount, rowBytes));
     isDraining = hasLastRoundFailed || pendingCommits.stream().anyMatch(this::needsEmptyPipeline);
     if (roundCount > 0 && isDraining) {
       return null;
@@ -208,7 +212,7 @@ final class CommitSequencer {
     return commit.needsEmptyPipeline()
         || (commit.isConditional()
             && !commit.isInRound()
-            && commit.getDescriptor().sizeBytes() < largeCommitBytes);
+            && commit.getWorkBytes() < largeCommitBytes);
   }
 
   /** Returns the group of a prepared large commit, or null if it is refused or has to wait. */

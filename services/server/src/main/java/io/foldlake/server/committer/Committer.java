@@ -157,6 +157,7 @@ final class Committer {
             throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, term.describeStop());
           }
         }
+        Futures.join(completion);
       }
     }
   }

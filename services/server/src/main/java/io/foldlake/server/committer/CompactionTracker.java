@@ -39,6 +39,7 @@ final class CompactionTracker {
     boolean hasFinishedCompactions;
     boolean isSettled;
     boolean exceedsCache;
+    boolean isFullMergePostponed;
     long minimumEpoch = Long.MAX_VALUE;
   }
 
@@ -127,11 +128,14 @@ final class CompactionTracker {
                   : IDLE_INTERVAL_NANOS);
       if (response != null) {
         owner.exceedsCache = response.exceedsCache();
+        owner.isFullMergePostponed = response.isFullMergePostponed();
         owner.hasFinishedCompactions |= response.hasFinishedCompactions();
         owner.minimumEpoch =
             response.hasPendingCompactions() ? response.minimumEpoch() : Long.MAX_VALUE;
       }
-      if (!owner.isRequestDeferred && !owner.hasFinishedCompactions) {
+      if (!owner.isRequestDeferred
+          && !owner.hasFinishedCompactions
+          && !owner.isFullMergePostponed) {
         return;
       }
       owner.isRequestDeferred = false;
@@ -153,6 +157,13 @@ final class CompactionTracker {
   synchronized boolean exceedsCache(String nodeId) {
     Owner owner = owners.get(nodeId);
     return owner != null && owner.exceedsCache;
+  }
+
+  /** Returns whether an owner lacks the disk space for a full merge, and clears that report. */
+  synchronized boolean takePostponement() {
+    boolean isPostponed = owners.values().stream().anyMatch(owner -> owner.isFullMergePostponed);
+    owners.values().forEach(owner -> owner.isFullMergePostponed = false);
+    return isPostponed;
   }
 
   synchronized boolean hasFinishedCompactions() {

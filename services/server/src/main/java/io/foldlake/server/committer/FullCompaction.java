@@ -1,5 +1,7 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Empty;
 import io.foldlake.table.compaction.SparseFiles;
 import io.foldlake.table.metadata.BucketState;
@@ -82,6 +84,13 @@ final class FullCompaction {
     }
     remainingFileIds.retainAll(partlyLiveFileIds);
     return remainingFileIds.isEmpty() && completion.complete(new Empty());
+  }
+
+  void failForDiskSpace() {
+    completion.completeExceptionally(
+        new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the merge of a bucket has filled the disks, and waits for some minutes; free or add the space for a copy of its rows"));
   }
 
   private boolean isCompacted(BucketState state, StartRuns runs) {

@@ -29,7 +29,7 @@ final class LargeCommits {
 
   /** The classes are bounded by the powers of four. */
   private static int getSizeClass(PendingCommit commit) {
-    return Long.numberOfLeadingZeros(commit.getDescriptor().sizeBytes()) / 2;
+    return Long.numberOfLeadingZeros(commit.getWorkBytes()) / 2;
   }
 
   List<PendingCommit> getCommits() {

@@ -26,6 +26,7 @@ final class PendingCommit {
   private boolean isIsolated;
   private boolean canHaveManifest;
   private int restartCount;
+  private @Nullable Long beforeImageBytes;
 
   /** The result of the vote in the commit's latest group. */
   private volatile Vote.@Nullable ChangedKeys conflict;
@@ -54,6 +55,18 @@ final class PendingCommit {
 
   CommitterProtocol.CommitDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** Keeps the first estimate, so that a commit does not change between large and small. */
+  void estimateBeforeImages(long tableRowCount, long rowBytes) {
+    if (beforeImageBytes == null) {
+      beforeImageBytes = Math.min(descriptor.rowCount(), tableRowCount) * rowBytes;
+    }
+  }
+
+  /** Returns the greater of the staged size and that of the rows that the commit can replace. */
+  long getWorkBytes() {
+    return Math.max(descriptor.sizeBytes(), beforeImageBytes == null ? 0 : beforeImageBytes);
   }
 
   /**

@@ -130,6 +130,10 @@ final class PreparePipeline {
       fullCompactions.add(new FullCompaction(head, request));
     }
     fullCompactions.removeIf(request -> request.completeIfDone(head));
+    if (compactions.takePostponement()) {
+      fullCompactions.forEach(FullCompaction::failForDiskSpace);
+      fullCompactions.clear();
+    }
     compactions.sendAssignments(
         term.getLatestState(),
         head,

@@ -100,7 +100,8 @@ final class OwnedTable {
           engine.hasFinishedCompactions(),
           engine.hasPendingCompactions() || engine.hasDeferredReleases() || isPlanDeferred,
           Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()),
-          preloader.exceedsCache());
+          preloader.exceedsCache(),
+          engine.isFullMergePostponed());
     }
   }
 

@@ -76,6 +76,7 @@ public final class CommitterProtocol {
       @Nullable CommitOrigin origin,
       @Nullable String sourcePosition,
       long sizeBytes,
+      long rowCount,
       long[] buckets,
       int bucketCount,
       List<SizeSample> samples,
@@ -138,6 +139,7 @@ public final class CommitterProtocol {
           origin,
           sourcePosition,
           sizeBytes,
+          rowCount,
           BucketNumbers.convertBuckets(BitSet.valueOf(buckets), bucketCount, newCount)
               .toLongArray(),
           newCount,
@@ -174,6 +176,7 @@ public final class CommitterProtocol {
           origin,
           sourcePosition,
           sizeBytes,
+          rowCount,
           buckets,
           bucketCount,
           samples,

@@ -242,12 +242,14 @@ public final class OwnerProtocol {
    * have not finished.
    *
    * @param exceedsCache whether its buckets need row files
+   * @param isFullMergePostponed whether the remaining full merges lack disk space
    */
   public record AssignResponse(
       boolean hasFinishedCompactions,
       boolean hasPendingCompactions,
       long minimumEpoch,
-      boolean exceedsCache) {}
+      boolean exceedsCache,
+      boolean isFullMergePostponed) {}
 
   /** Asks a future owner to fill its caches with {@code buckets}. It answers when it has. */
   public record PreloadRequest(String tableId, BucketVersions buckets) {}

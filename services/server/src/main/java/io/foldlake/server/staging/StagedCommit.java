@@ -301,6 +301,7 @@ public final class StagedCommit {
         origin,
         sourcePosition,
         sizeBytes,
+        getRowCount(),
         bucketBits,
         definition.bucketCount(),
         mergeSamples(),

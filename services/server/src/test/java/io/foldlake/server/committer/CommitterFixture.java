@@ -89,6 +89,7 @@ final class CommitterFixture {
         new CommitterProtocol.CommitOrigin("orders", null, false, null),
         null,
         100,
+        1,
         new long[] {1},
         1,
         List.of(),

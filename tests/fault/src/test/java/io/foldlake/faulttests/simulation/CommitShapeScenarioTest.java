@@ -22,6 +22,30 @@ import org.junit.jupiter.api.Test;
 
 /** Histories in which one commit or bucket could hold back the others. */
 class CommitShapeScenarioTest {
+  @Test
+  void publishesOtherCommitsWhileTheBeforeImagesOfASmallDeleteAreWritten() {
+    Scenario.runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(Scenario.putRange(0, 60, "x".repeat(10_000)));
+          scenario.sleepSeconds(2);
+          SimulatedNode gateway = scenario.cluster.chooseNode();
+          History.Operation[] deletes =
+              LongStream.range(0, 60).mapToObj(Scenario::delete).toArray(History.Operation[]::new);
+          Scenario.HeldCall upload = scenario.holdNextCall("put");
+          CompletableFuture<?> deletion =
+              scenario.cluster.startTask(() -> scenario.sendCommit(gateway, null, 0, deletes));
+          upload.arrival().join();
+
+          scenario.sendCommit(gateway, null, 0, Scenario.put(100, "small"));
+
+          assertThat(scenario.scanRows(null)).hasSize(61);
+          upload.release().complete(null);
+          deletion.join();
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(100L, "small"));
+        });
+  }
+
   private static final String FILLER = "x".repeat(300);
 
   @Test

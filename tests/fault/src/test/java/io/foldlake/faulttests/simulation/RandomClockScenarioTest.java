@@ -6,7 +6,6 @@ import static io.foldlake.faulttests.simulation.RowTtlScenarioTest.runTtlScenari
 import static io.foldlake.faulttests.simulation.RowTtlScenarioTest.writeRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foldlake.server.api.RowExpiry;
 import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -177,12 +176,7 @@ class RandomClockScenarioTest {
       long key = nextKey++ % KEY_COUNT;
       rowTimesByKey.put(key, getRealMillis());
       writeRow(scenario, key, rowTimesByKey.get(key));
-      RowTtlScenarioTest.callTable(
-          scenario,
-          table -> {
-            RowExpiry.expireRows(table, _ -> {});
-            return true;
-          });
+      RowTtlScenarioTest.expireRows(scenario, table -> table);
       List<Long> keys = listKeys(scenario);
       rowTimesByKey.forEach((writtenKey, timeMillis) -> {
         if (!keys.contains(writtenKey)) {

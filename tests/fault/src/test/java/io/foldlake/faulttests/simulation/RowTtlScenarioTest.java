@@ -21,6 +21,7 @@ import io.foldlake.table.metadata.TableOptions;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -28,8 +29,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,10 +68,14 @@ class RowTtlScenarioTest {
   }
 
   static <T> T callTable(Scenario scenario, Function<TableHandle, T> request) {
+    return callTable(scenario, NAME, request);
+  }
+
+  private static <T> T callTable(Scenario scenario, String name, Function<TableHandle, T> request) {
     while (true) {
       try {
         return scenario.cluster.callGateway(
-            scenario.cluster.chooseNode(), service -> request.apply(service.openTable(NAME, null)));
+            scenario.cluster.chooseNode(), service -> request.apply(service.openTable(name, null)));
       } catch (FoldlakeException e) {
         if (!e.getCode().isRetryable() && e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
           throw e;
@@ -77,26 +85,53 @@ class RowTtlScenarioTest {
     }
   }
 
+  static void expireRows(Scenario scenario, UnaryOperator<TableHandle> decorator) {
+    scenario.cluster.waitUntil(
+        "a pass ends",
+        () -> {
+          SimulatedNode node = scenario.cluster.chooseNode();
+          return scenario.cluster.callGateway(
+              node,
+              service -> {
+                RowExpiry.expireRows(
+                    decorator.apply(service.openTable(NAME, null)),
+                    new RowExpiry.Environment(
+                        node.getProcess(), service.getCoordinator(), _ -> {}));
+                return true;
+              });
+        });
+  }
+
   private static long readTimeMillis(Scenario scenario) {
     return callTable(
         scenario, table -> table.getClockSteps().convertToWallTime(table.getClusterTimeMillis()));
   }
 
   static void writeRow(Scenario scenario, long key, long timeMillis) {
+    writeRows(scenario, NAME, new long[] {key}, timeMillis);
+  }
+
+  private static void writeRows(Scenario scenario, String name, long[] keys, long timeMillis) {
+    long[] times = new long[keys.length];
+    Arrays.fill(times, timeMillis);
     var rows =
         new RowBatch(
-            1,
+            keys.length,
             List.of(
-                new LongColumn(1, new long[] {key}, null),
-                new LongColumn(1, new long[] {timeMillis}, null)));
+                new LongColumn(keys.length, keys, null), new LongColumn(keys.length, times, null)));
     callTable(
         scenario,
+        name,
         table -> {
-          try (CommitBuilder commit = table.beginCommit(key + "-" + timeMillis, 1)) {
+          try (CommitBuilder commit = table.beginCommit(keys[0] + "-" + timeMillis, 1)) {
             commit.appendChanges(new ChangeBatch(rows, new BitSet()));
             return Futures.join(commit.submitCommit());
           }
         });
+  }
+
+  private static long countRows(Scenario scenario, String name) {
+    return callTable(scenario, name, table -> table.readHead().snapshot().countLiveRows());
   }
 
   static List<Long> listKeys(Scenario scenario) {
@@ -116,26 +151,30 @@ class RowTtlScenarioTest {
   /** Runs a pass, with {@code action} between its scan and its first commit. */
   private static void expireRowsAround(Scenario scenario, Consumer<TableHandle> action) {
     AtomicBoolean isPending = new AtomicBoolean(true);
-    callTable(
+    expireRows(
         scenario,
-        table -> {
-          InvocationHandler handler =
-              (_, method, arguments) -> {
-                if (method.getName().equals("beginCommit") && isPending.getAndSet(false)) {
-                  action.accept(table);
-                }
-                return method.invoke(table, arguments);
-              };
-          RowExpiry.expireRows(
-              (TableHandle)
-                  Proxy.newProxyInstance(
-                      TableHandle.class.getClassLoader(),
-                      new Class<?>[] {TableHandle.class},
-                      handler),
-              _ -> {});
-          return true;
-        });
+        table ->
+            interceptCommits(
+                table,
+                () -> {
+                  if (isPending.getAndSet(false)) {
+                    action.accept(table);
+                  }
+                }));
     assertThat(isPending).isFalse();
+  }
+
+  private static TableHandle interceptCommits(TableHandle table, Runnable action) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("beginCommit")) {
+            action.run();
+          }
+          return method.invoke(table, arguments);
+        };
+    return (TableHandle)
+        Proxy.newProxyInstance(
+            TableHandle.class.getClassLoader(), new Class<?>[] {TableHandle.class}, handler);
   }
 
   @Test
@@ -144,6 +183,56 @@ class RowTtlScenarioTest {
       LongStream.range(0, 4).forEach(key -> writeRow(scenario, key, 0));
       expireRowsAround(scenario, _ -> writeRow(scenario, 2, readTimeMillis(scenario)));
       assertThat(listKeys(scenario)).containsExactly(2L);
+    });
+  }
+
+  @Test
+  void deletesABatchInFewAttemptsWhileItsRowsAreRefreshed() {
+    runTtlScenario(scenario -> {
+      writeRows(scenario, NAME, LongStream.range(0, 2000).toArray(), 0);
+      long futureMillis = readTimeMillis(scenario) + Duration.ofDays(1).toMillis();
+      AtomicBoolean isDone = new AtomicBoolean();
+      AtomicLong nextKey = new AtomicLong(KEY_COUNT / 2);
+      List<CompletableFuture<?>> writers = new ArrayList<>();
+      for (int index = 0; index < 8; index++) {
+        writers.add(
+            scenario.cluster.startTask(() -> {
+              while (!isDone.get() && nextKey.get() < 2000) {
+                writeRow(scenario, nextKey.getAndIncrement(), futureMillis);
+              }
+            }));
+      }
+      scenario.sleepSeconds(1);
+      AtomicLong attemptCount = new AtomicLong();
+
+      expireRows(scenario, table -> interceptCommits(table, attemptCount::incrementAndGet));
+      isDone.set(true);
+      writers.forEach(CompletableFuture::join);
+
+      assertThat(attemptCount.get()).isBetween(2L, 3L);
+      assertThat(countRows(scenario, NAME)).isEqualTo(nextKey.get() - KEY_COUNT / 2);
+    });
+  }
+
+  @Test
+  void runsThePassesOfManyTablesWithinTheirInterval() {
+    runTtlScenario(scenario -> {
+      TableDefinition definition = callTable(scenario, TableHandle::getDefinition);
+      List<String> names = IntStream.range(0, 120).mapToObj(index -> NAME + index).toList();
+      long timeMillis = readTimeMillis(scenario);
+      for (String name : names) {
+        scenario.cluster.callGateway(
+            scenario.cluster.chooseNode(), service -> service.createTable(name, definition));
+        writeRows(scenario, name, new long[] {1}, timeMillis);
+      }
+
+      // The TTL, one interval between passes, and one period of the schedule.
+      scenario
+          .cluster
+          .getClient()
+          .sleep(Duration.ofMillis(timeMillis + 77_000 - readTimeMillis(scenario)));
+
+      assertThat(scenario.cluster.sumCounter("expired_rows")).isEqualTo(names.size());
     });
   }
 
@@ -187,13 +276,7 @@ class RowTtlScenarioTest {
       for (long key = 0; key < KEY_COUNT; key++) {
         writeRow(scenario, key, 0);
         CompletableFuture<?> pass =
-            scenario.cluster.startTask(() ->
-                callTable(
-                    scenario,
-                    table -> {
-                      RowExpiry.expireRows(table, _ -> {});
-                      return true;
-                    }));
+            scenario.cluster.startTask(() -> expireRows(scenario, table -> table));
         if (key % 2 == 0) {
           writeRow(scenario, key, futureMillis);
         }

@@ -53,6 +53,7 @@ class SequenceScenarioTest {
                   null,
                   null,
                   0,
+                  0,
                   new long[0],
                   1,
                   List.of(),

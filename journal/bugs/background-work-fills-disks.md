@@ -1,0 +1,33 @@
+# STOP-31: a merge or a TTL pass that did not fit on the disks repeated for ever
+
+## Symptom
+
+In independent testing of 0.2.0, 544 MB of rows on a disk of 1 GiB were compacted, or expired. Another table then refused commits for 479 of 480 s,
+or 408 of 420 s.
+
+## Cause
+
+The output of a failed merge or prepare stayed until orphan collection, and the same work began again at once. The request to compact outlived its client.
+
+## Fix
+
+- A large merge without a result deletes its files. If the disks were full, `MergeSizeLimit` allows only merges of half its size for 2 to 30 minutes, and a
+  request to compact fails once nothing else remains of it.
+- A TTL pass has small commits, and ends after one full commit while the disks have less than twice their reserve. It does not stop altogether there,
+  because expiry is what frees the disks in the end.
+- The gauge `postponed_jobs` and the problem of that name show both.
+
+## Alternatives
+
+- Comparing a merge's output with the free space first: the output is unknown before the layout is chosen, and spares take copies from full replicas.
+  An overestimate would forbid a merge for good.
+- Ending every merge at the reserve would forbid those that the reserve exists for.
+
+## Cost
+
+Each attempt of a merge still passes through the reserve once, during which commits wait. After space is freed, `table compact` fails until the delay ends.
+
+## Test
+
+`DiskSpaceScenarioTest`. A first version limited the simulated disks, and failed for its own reasons: they count the capacity of their arrays, so the
+disks were already full. It now reports the space through an interceptor.

@@ -1,0 +1,155 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.Scenario.delete;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.putRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.ClusterStatus;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.TableOptions;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Background work does not fit on the disks, whose free space an interceptor reports. */
+class DiskSpaceScenarioTest {
+  private static final String NAME = "images";
+  private static final int IMAGE_COUNT = 300;
+  private static final int FREE_FILE_COUNT = 4;
+
+  /** The stored outputs of merges. */
+  private final Set<String> mergedNames = new HashSet<>();
+
+  private int refusedCount;
+
+  @Test
+  void freesTheOutputOfAMergeThatFillsTheDisksAndPostponesIt() {
+    Scenario.runWideScenario(
+        1,
+        scenario -> {
+          scenario.commitRows(putRange(0, 600, "a".repeat(1000)));
+          scenario.commitRows(
+              LongStream.range(0, 60)
+                  .mapToObj(index -> delete(10 * index))
+                  .toArray(History.Operation[]::new));
+          scenario.cluster.setInterceptor(this::limitMergeOutput);
+
+          assertThatThrownBy(() -> scenario.callTable(scenario.findCommitter(), this::compactTable))
+              .hasMessageContaining("has filled the disks");
+
+          assertThat(mergedNames).isEmpty();
+          assertThat(scenario.cluster.sumCounter("postponed_jobs")).isEqualTo(1);
+          int firstRefusedCount = refusedCount;
+          scenario.commitRows(put(1, "b"));
+          scenario.sleepSeconds(60);
+          assertThatThrownBy(() -> scenario.callTable(scenario.findCommitter(), this::compactTable))
+              .hasMessageContaining("has filled the disks");
+          assertThat(refusedCount).isEqualTo(firstRefusedCount);
+
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          scenario.sleepSeconds(60);
+          scenario.callTable(scenario.findCommitter(), this::compactTable);
+          assertThat(scenario.cluster.sumCounter("postponed_jobs")).isZero();
+        });
+  }
+
+  private boolean compactTable(TableHandle table) {
+    table.compactTable();
+    return true;
+  }
+
+  private Object limitMergeOutput(CallInterceptor.Call call) {
+    switch (call.getMethodName()) {
+      case "hasSpaceForCommits" -> {
+        return mergedNames.size() < FREE_FILE_COUNT;
+      }
+      case "putInBackground" -> {
+        if (mergedNames.size() == FREE_FILE_COUNT) {
+          refusedCount++;
+          throw new FoldlakeException(ErrorCode.BACKPRESSURE, "the disk is full");
+        }
+        mergedNames.add((String) call.arguments[0]);
+      }
+      case "delete" -> ((Collection<?>) call.arguments[0]).forEach(mergedNames::remove);
+      default -> {}
+    }
+    return call.invokeMethod();
+  }
+
+  @Test
+  void postponesAPassWhoseChangelogCouldFillTheDisks() {
+    Scenario.runWideScenario(
+        2,
+        Map.of(),
+        2 << 20,
+        scenario -> {
+          scenario.cluster.setInterceptor(DiskSpaceScenarioTest::reportLowDisks);
+          loadExpiredImages(scenario);
+
+          scenario.cluster.waitUntil(
+              "the pass is postponed", () -> scenario.cluster.sumCounter("postponed_jobs") == 1);
+
+          assertThat(scenario.cluster.sumCounter("expired_rows")).isBetween(1L, IMAGE_COUNT - 1L);
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          scenario.sleepSeconds(15);
+          assertThat(scenario.cluster.sumCounter("expired_rows")).isEqualTo(IMAGE_COUNT);
+          assertThat(scenario.cluster.sumCounter("postponed_jobs")).isZero();
+        });
+  }
+
+  private static Object reportLowDisks(CallInterceptor.Call call) {
+    Object result = call.invokeMethod();
+    if (result instanceof ClusterStatus status) {
+      var lowDisk =
+          new StorageStatus(800, 100, 150, 0, 0, 0, 0, false, 0, 0, false, false, 0, false);
+      status.storage().replaceAll((_, _) -> lowDisk);
+    }
+    return result;
+  }
+
+  private static void loadExpiredImages(Scenario scenario) {
+    var schema =
+        new TableSchema(
+            List.of(
+                new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
+                new ColumnDefinition(
+                    2,
+                    "time",
+                    new ColumnType(ColumnType.Kind.TIMESTAMP, 0, 3, "UTC", List.of()),
+                    true),
+                new ColumnDefinition(3, "image", ColumnType.of(ColumnType.Kind.BINARY), true)),
+            List.of(0));
+    var options = TableOptions.parseOptions(Map.of("row_ttl", "1m", "row_ttl_column", "time"));
+    scenario.cluster.callGateway(
+        scenario.cluster.chooseNode(),
+        service -> {
+          service.createTable(NAME, new TableDefinition(schema, 1, options));
+          try (CommitBuilder commit = service.openTable(NAME, null).beginCommit(null, 0)) {
+            for (long key = 0; key < IMAGE_COUNT; key++) {
+              var rows = new RowBatchBuilder(schema.columns());
+              rows.addRow(key, 0L, new byte[64 << 10]);
+              commit.appendChanges(new ChangeBatch(rows.buildBatch(), new BitSet()));
+            }
+            return Futures.join(commit.submitCommit());
+          }
+        });
+  }
+}
