@@ -62,6 +62,9 @@ final class ClusterMonitor {
    */
   private static final int MAX_IMMEDIATE_RESPONSE_COUNT = 128;
 
+  /** Bounds the error of a sample of a wall clock to half of the tolerance, on a fast network. */
+  private static final long MAX_SAMPLE_DELAY_MILLIS = ClockSteps.TOLERANCE_MILLIS / 2;
+
   private record HeldHeartbeat(Heartbeat request, CompletableFuture<ViewUpdate> response) {}
 
   private static final class NodeState {
@@ -74,6 +77,10 @@ final class ClusterMonitor {
     CompletableFuture<Void> nextHeartbeat = new CompletableFuture<>();
 
     final LeaderClock.OffsetEstimate clockOffset = new LeaderClock.OffsetEstimate();
+
+    /** The leader's monotonic time before it sent its last answer to a heartbeat. */
+    volatile @Nullable Long answerMillis;
+
     @Nullable HeldHeartbeat heldHeartbeat;
     @Nullable StorageStatus storage;
     @Nullable NodeVersion version;
@@ -142,6 +149,7 @@ final class ClusterMonitor {
   CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
     observeInheritedTime(heartbeat.inheritedTime());
     HeldHeartbeat held = new HeldHeartbeat(heartbeat, new CompletableFuture<>());
+    CompletableFuture<ViewUpdate> answer;
     boolean hasChanged;
     synchronized (this) {
       long previousSuspicionVersion = suspicionVersion;
@@ -155,7 +163,13 @@ final class ClusterMonitor {
       node.suspicionTick = tick + chooseSuspicionTicks(node, heartbeat.networkDelayMillis());
       node.heartbeatTick = tick;
       node.hasSentHeartbeat = true;
-      node.clockOffset.addSample(heartbeat.wallClockMillis(), clock.getMonotonicMillis());
+      sampleWallClock(node, heartbeat);
+      answer =
+          held.response()
+              .thenApply(update -> {
+                node.answerMillis = clock.getMonotonicMillis();
+                return update;
+              });
       node.storage = heartbeat.storage();
       node.version = heartbeat.nodeVersion();
       node.nextHeartbeat.complete(null);
@@ -189,7 +203,22 @@ final class ClusterMonitor {
     if (hasChanged) {
       publishChanges();
     }
-    return held.response();
+    return answer;
+  }
+
+  /**
+   * The node read its clock between the last answer and now. If either node has stalled meanwhile,
+   * the sample would look like a backward step.
+   */
+  private void sampleWallClock(NodeState node, Heartbeat heartbeat) {
+    long nowMillis = clock.getMonotonicMillis();
+    Long answerMillis = node.answerMillis;
+    if (heartbeat.followsAnswer()
+        && answerMillis != null
+        && nowMillis - answerMillis
+            <= MAX_SAMPLE_DELAY_MILLIS + 2 * heartbeat.networkDelayMillis()) {
+      node.clockOffset.addSample(heartbeat.wallClockMillis(), nowMillis);
+    }
   }
 
   private void applyPeerReport(String reporterId, List<String> unresponsiveIds) {
@@ -301,7 +330,8 @@ final class ClusterMonitor {
     long[] offsets =
         nodes.entrySet().stream()
             .filter(entry ->
-                entry.getValue().hasSentHeartbeat && !suspectedNodeIds.contains(entry.getKey()))
+                entry.getValue().clockOffset.hasSample()
+                    && !suspectedNodeIds.contains(entry.getKey()))
             .mapToLong(entry -> entry.getValue().clockOffset.getOffsetMillis())
             .sorted()
             .toArray();

@@ -43,6 +43,10 @@ final class LeaderClock {
       currentMillis = Math.max(currentMillis, wallClockMillis - monotonicMillis);
     }
 
+    boolean hasSample() {
+      return currentMillis != Long.MIN_VALUE;
+    }
+
     long getOffsetMillis() {
       return Math.max(currentMillis, previousMillis);
     }

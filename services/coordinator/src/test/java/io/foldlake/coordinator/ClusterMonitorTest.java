@@ -117,30 +117,57 @@ class ClusterMonitorTest {
     assertThat(monitor.getClock().getTimeMillis()).isEqualTo(6_000);
   }
 
+  /** Sends a heartbeat that is answered at once. */
+  private void reportWallClock(ClusterMonitor monitor, int nodeIndex, long wallClockMillis) {
+    assertThat(
+            monitor.receiveHeartbeat(
+                new Heartbeat(
+                    1,
+                    "n" + nodeIndex,
+                    "host:" + nodeIndex,
+                    state.getViewVersion(),
+                    -1,
+                    List.of(),
+                    null,
+                    false,
+                    wallClockMillis,
+                    null,
+                    true,
+                    0,
+                    false,
+                    NodeVersion.LOCAL,
+                    PeerMonitor.PeerReport.NONE)))
+        .isCompleted();
+  }
+
+  @Test
+  void storesNoStepForTheHeartbeatsThatAStalledLeaderReceivesLate() {
+    ClusterMonitor monitor = createMonitor(1, null);
+    for (long delayMillis : new long[] {3000, 0, 0, 3000, 3000, 3000, 0, 0}) {
+      long wallClockMillis = 4_500 + nanoTime / 1_000_000;
+      nanoTime += delayMillis * 1_000_000;
+      reportWallClock(monitor, 0, wallClockMillis);
+      assertThat(monitor.followWallClocks()).isNull();
+    }
+
+    for (int round = 0; round < 6; round++) {
+      nanoTime += 400_000_000;
+      reportWallClock(monitor, 0, 4_500 + nanoTime / 1_000_000 - 3000);
+    }
+    assertThat(monitor.followWallClocks())
+        .extracting(ClockSteps::getOffsetMillis)
+        .isEqualTo(-3000L);
+  }
+
   @Test
   void takesClusterTimeFromMedianOfMostNodes() {
     ClusterMonitor monitor = createMonitor(5, null);
     long[] wallClockMillis = {9_000_000, 5_002, 5_000, 0, 5_001};
     List<Long> times = new ArrayList<>();
     for (int index = 0; index < wallClockMillis.length; index++) {
-      var _ =
-          monitor.receiveHeartbeat(
-              new Heartbeat(
-                  1,
-                  "n" + index,
-                  "host:" + index,
-                  state.getViewVersion(),
-                  0,
-                  List.of(),
-                  null,
-                  false,
-                  wallClockMillis[index],
-                  null,
-                  false,
-                  0,
-                  false,
-                  NodeVersion.LOCAL,
-                  PeerMonitor.PeerReport.NONE));
+      // The second follows an answer, which bounds its delay.
+      reportWallClock(monitor, index, wallClockMillis[index]);
+      reportWallClock(monitor, index, wallClockMillis[index]);
       assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }

@@ -7,7 +7,6 @@ import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.monitoring.ClusterReport.Node;
 import io.foldlake.monitoring.Problem.Code;
-import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.ConsumerLag;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +20,10 @@ import java.util.stream.Stream;
 final class Diagnosis {
   private static final long LAGGING_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long BACKPRESSURE_WINDOW_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** A stall during an election can look like a jump of some seconds. */
+  private static final long MIN_CLOCK_JUMP_MILLIS = Duration.ofMinutes(1).toMillis();
+
   private static final int MAX_LISTED_NODE_COUNT = 8;
 
   private final ClusterReport report;
@@ -306,7 +309,7 @@ final class Diagnosis {
                 table -> table.content() == null ? 0 : table.content().rowExpiryDelayMillis())
             .max()
             .orElse(0);
-    if (delayMillis > ClockSteps.TOLERANCE_MILLIS) {
+    if (delayMillis >= MIN_CLOCK_JUMP_MILLIS) {
       addProblem(
           Code.CLOCK_JUMPED,
           "The nodes' clocks have jumped forward by %s. Rows with a TTL expire that much later than the clocks say."
