@@ -31,6 +31,17 @@ public class FoldlakeException extends RuntimeException {
     return new FoldlakeException(ErrorCode.LIMIT_EXCEEDED, format.formatted(arguments));
   }
 
+  /**
+   * Returns this error for a request that has already had {@code effect}. A refusal promises that
+   * nothing has changed, so it becomes COMMIT_UNKNOWN.
+   */
+  public FoldlakeException convertAfterEffect(String effect) {
+    return code == ErrorCode.BACKPRESSURE || code == ErrorCode.TEMPORARILY_REFUSED
+        ? new FoldlakeException(
+            ErrorCode.COMMIT_UNKNOWN, effect + ", and then failed: " + detail, this)
+        : this;
+  }
+
   public ErrorCode getCode() {
     return code;
   }

@@ -88,7 +88,12 @@ public final class CatalogRecovery {
       }
       plan = planRecovery(status, allowsMissingNodes);
     }
-    return applyPlan(plan, allowsMissingNodes);
+    try {
+      return applyPlan(plan, allowsMissingNodes);
+    } catch (FoldlakeException e) {
+      // A repetition does not report the tables that this attempt has recovered or given up.
+      throw e.convertAfterEffect("the recovery has begun to add tables");
+    }
   }
 
   /** Continues the time of a lost cluster. All tables of a cluster share one time. */

@@ -25,18 +25,24 @@ public final class TableRescale {
       TableHandle table, int bucketCount, @Nullable String tableName) {
     Snapshot head = table.readHead().snapshot();
     checkBucketCount(table.getTableName(), head.getDefinition().bucketCount(), bucketCount);
-    while (true) {
-      int currentCount = head.getDefinition().bucketCount();
-      if (head.hasSharedSlices()) {
-        var _ = Futures.join(table.awaitSnapshotAfter(head.getSnapshotId()));
-      } else if (currentCount < bucketCount) {
-        var _ =
-            Futures.join(
-                table.alterTable(TableAlteration.createSplit(currentCount), null, tableName));
-      } else {
-        return head;
+    boolean hasSplit = false;
+    try {
+      while (true) {
+        int currentCount = head.getDefinition().bucketCount();
+        if (head.hasSharedSlices()) {
+          var _ = Futures.join(table.awaitSnapshotAfter(head.getSnapshotId()));
+        } else if (currentCount < bucketCount) {
+          var _ =
+              Futures.join(
+                  table.alterTable(TableAlteration.createSplit(currentCount), null, tableName));
+          hasSplit = true;
+        } else {
+          return head;
+        }
+        head = table.readHead().snapshot();
       }
-      head = table.readHead().snapshot();
+    } catch (FoldlakeException e) {
+      throw hasSplit ? e.convertAfterEffect("the rescale has doubled the buckets") : e;
     }
   }
 

@@ -53,6 +53,29 @@ class RecoveryGuardScenarioTest {
   }
 
   @Test
+  void reportsNoRefusalAfterItHasAddedTables() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+          scenario.interceptNextCall(
+              "delete",
+              _ -> {
+                throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "injected outage");
+              });
+
+          assertThatThrownBy(() ->
+                  scenario.cluster.callGateway(
+                      scenario.cluster.chooseNode(),
+                      service -> service.recoverTables(false, false)))
+              .hasMessageContainingAll("COMMIT_UNKNOWN", "injected outage");
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(0L);
+        });
+  }
+
+  @Test
   void refusesToCreateATableWithTheIdOfAnUnrecoveredOne() {
     runScenario(
         Map.of(),

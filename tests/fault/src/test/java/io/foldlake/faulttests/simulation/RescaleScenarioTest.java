@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitConflictException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,33 @@ class RescaleScenarioTest {
       beforeSubmission.accept(commit);
       Futures.join(commit.submitCommit());
     }
+  }
+
+  @Test
+  void reportsNoRefusalAfterItHasDoubledTheBuckets() {
+    runWideScenario(
+        1,
+        scenario -> {
+          scenario.commitRows(putRange(0, 200, "x"));
+          var hasSplit = new AtomicBoolean();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("getTable") && hasSplit.get()) {
+              throw new FoldlakeException(
+                  ErrorCode.TEMPORARILY_REFUSED, "injected loss of the quorum");
+            }
+            hasSplit.compareAndSet(false, call.getMethodName().equals("updateHead"));
+            return call.invokeMethod();
+          });
+
+          Scenario.assertFailure(
+              ErrorCode.COMMIT_UNKNOWN,
+              () ->
+                  scenario.callTable(
+                      scenario.cluster.chooseNode(),
+                      table -> TableRescale.rescaleTable(table, 4, null)));
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          assertThat(readHead(scenario).getBuckets()).hasSize(2);
+        });
   }
 
   @Test

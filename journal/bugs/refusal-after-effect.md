@@ -1,0 +1,12 @@
+# LOSS-29, WRONG-45: a request of several steps was "refused" after it had taken effect
+
+**Found by** independent testing of 0.2.0.
+
+- LOSS-29: S3 failed in the last step of `cluster recover --allow-missing-nodes`. The client repeated the refused request, whose report lacked the table that had been given up, and the command exited with 0.
+- WRONG-45: the quorum was lost during a rescale, which returned `TEMPORARILY_REFUSED` with the buckets doubled.
+
+**Cause.** Both passed on the error of a later step, although `TEMPORARILY_REFUSED` and `BACKPRESSURE` promise that nothing has changed.
+
+**Fix.** `FoldlakeException.convertAfterEffect` makes them `COMMIT_UNKNOWN` once the first step is done. The command then says that a report was lost, and exits with 1. The rename's new second step uses it too.
+
+**Tests:** `reportsNoRefusalAfterItHasAddedTables` and `reportsNoRefusalAfterItHasDoubledTheBuckets`.
