@@ -159,6 +159,16 @@ public interface Coordinator {
   TableState raiseTimestampFloor(String tableId, long term, long timestampFloor);
 
   /**
+   * Ends the term of {@code state} unless it has ended, and leaves the table to the next worker. No
+   * recovery then publishes a manifest of that term whose head update was refused.
+   */
+  default void endTerm(TableState state, String nodeId) {
+    raiseTerm(state.tableId(), state.term(), nodeId)
+        .ifPresent(raised -> suspendTable(raised.tableId(), raised.term(), 0));
+    copyCatalog(state.tableId());
+  }
+
+  /**
    * Raises the floor in a term of its own, which fences any snapshot in flight, and leaves the
    * table to the next worker. It has no effect if another term begins first. It reads the floor
    * from {@code clock} in that term, after the last head update.

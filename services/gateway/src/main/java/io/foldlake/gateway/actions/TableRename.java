@@ -28,6 +28,7 @@ public final class TableRename {
       if (state.renameCount() == expectedCount + 1 && state.tableName().equals(newName)) {
         // This repeats an attempt that can have failed before it copied the catalog.
         coordinator.copyCatalog(null);
+        context.tables().finishRename(state);
         return Map.of();
       }
     }
@@ -38,6 +39,7 @@ public final class TableRename {
       if (renameCount == state.renameCount()) {
         state = context.tables().renameTable(state.tableId(), newName, renameCount);
         if (state.renameCount() == renameCount + 1 && state.tableName().equals(newName)) {
+          context.tables().finishRename(state);
           return Map.of();
         }
       }

@@ -79,6 +79,15 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   }
 
   @Override
+  public void finishRename(TableState state) {
+    try {
+      context.coordinator().endTerm(state, context.getLocalNodeId());
+    } catch (FoldlakeException e) {
+      throw e.convertAfterEffect("the table was renamed");
+    }
+  }
+
+  @Override
   public TableHandle openTable(String tableName, @Nullable String tableId) {
     TableState state = context.coordinator().getTableByName(tableName);
     if (tableId != null && !tableId.equals(state.tableId())) {

@@ -30,6 +30,12 @@ public interface TableService {
   TableState renameTable(String tableId, String newName, long expectedRenameCount);
 
   /**
+   * Completes a rename that has led to {@code state}: no commit to the former name is published
+   * afterwards, not even by a recovery. Throws COMMIT_UNKNOWN, and can be repeated.
+   */
+  void finishRename(TableState state);
+
+  /**
    * Returns the table that has this name now. With {@code tableId}, a table with another id is
    * TABLE_NOT_FOUND.
    */

@@ -164,6 +164,49 @@ class CommitOriginScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversNoCommitThatARenameHasRefused(boolean losesCoordinators) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          String tableId = scenario.readState().tableId();
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          CompletableFuture<?> commit =
+              scenario.cluster.startTask(() ->
+                  assertFailure(
+                      ErrorCode.COMMIT_UNKNOWN,
+                      () ->
+                          sendCommit(
+                              scenario, 1, each -> each.requireTableName(SimulatedTable.NAME))));
+          update.arrival().join();
+          renameTable(scenario, tableId, "renamed", 0);
+          update.release().complete(null);
+          commit.join();
+
+          if (losesCoordinators) {
+            scenario.cluster.replaceCoordinators();
+            RecoverySteps.recoverTables(scenario, false);
+          } else {
+            scenario.cluster.cutPower();
+            scenario.sleepSeconds(30);
+          }
+
+          assertThat(RecoverySteps.scanTable(scenario, "renamed")).containsOnlyKeys(0L);
+          renameTable(scenario, tableId, SimulatedTable.NAME, 1);
+        });
+  }
+
+  private static void renameTable(Scenario scenario, String tableId, String name, long count) {
+    RecoverySteps.callService(
+        scenario,
+        service -> {
+          service.finishRename(service.renameTable(tableId, name, count));
+          return true;
+        });
+  }
+
   @Test
   void publishesNoCommitToAFormerName() {
     runScenario(
