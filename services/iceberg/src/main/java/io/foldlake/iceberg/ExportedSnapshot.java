@@ -2,8 +2,8 @@ package io.foldlake.iceberg;
 
 import io.foldlake.format.TableSchema;
 import io.foldlake.iceberg.ExportedFile.LiveSlice;
-import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
@@ -19,11 +19,12 @@ import java.util.Map;
  */
 record ExportedSnapshot(
     SnapshotLocation location,
+    long recoveryCount,
     SnapshotReader reader,
     long timestampMillis,
     Map<Long, ExportedFile> filesById) {
   static ExportedSnapshot collectFiles(
-      SnapshotLocation location, SnapshotReader reader, ClockSteps clockSteps) {
+      SnapshotLocation location, SnapshotReader reader, TableHandle table) {
     Map<Long, ExportedFile> files = new LinkedHashMap<>();
     for (BucketState bucket : reader.getSnapshot().getBuckets()) {
       for (int runIndex = 0; runIndex < bucket.runs().size(); runIndex++) {
@@ -39,8 +40,9 @@ record ExportedSnapshot(
     }
     return new ExportedSnapshot(
         location,
+        table.getRecoveryCount(),
         reader,
-        clockSteps.convertToWallTime(reader.getSnapshot().getTimestampMillis()),
+        table.getClockSteps().convertToWallTime(reader.getSnapshot().getTimestampMillis()),
         files);
   }
 

@@ -42,12 +42,15 @@ final class ObjectResolver {
   /** The content of an object, and the time of its snapshot. */
   record ResolvedObject(long sizeBytes, RangeReader content, long timestampMillis) {}
 
-  private record FileKey(SnapshotLocation location, long fileId) {}
+  /** A recovery can issue a lost snapshot's id again. */
+  private record SnapshotKey(SnapshotLocation location, long recoveryCount) {}
+
+  private record FileKey(SnapshotKey snapshot, long fileId) {}
 
   private final TableService tables;
   private final Scheduler scheduler;
-  private final Cache<SnapshotLocation, ExportedSnapshot> snapshots;
-  private final Cache<SnapshotLocation, Map<String, byte[]>> manifests;
+  private final Cache<SnapshotKey, ExportedSnapshot> snapshots;
+  private final Cache<SnapshotKey, Map<String, byte[]>> manifests;
   private final Cache<FileKey, PuffinFile> vectors;
   private final Cache<FileKey, RescaledFile> rescaledFiles;
 
@@ -95,10 +98,12 @@ final class ObjectResolver {
     // A node's view of the table can be behind a rename or a drop.
     TableState state = tables.getCoordinator().getTable(keyParts.group(1));
     checkReadRight(state.tableName(), state.tableId());
+    TableHandle table = tables.openTable(state);
+    var location = new SnapshotLocation(state.tableId(), Long.parseLong(keyParts.group(2)));
     ExportedSnapshot snapshot =
         snapshots.get(
-            new SnapshotLocation(state.tableId(), Long.parseLong(keyParts.group(2))),
-            location -> loadSnapshot(tables.openTable(state), location));
+            new SnapshotKey(location, table.getRecoveryCount()),
+            _ -> loadSnapshot(table, location));
     String name = keyParts.group(3);
     Matcher nameParts = FILE_NAME.matcher(name);
     if (nameParts.matches()) {
@@ -125,7 +130,7 @@ final class ObjectResolver {
   /** Holds no pin of its own: the lease that loading the table took keeps the files. */
   private static ExportedSnapshot loadSnapshot(TableHandle table, SnapshotLocation location) {
     try (SnapshotReader reader = table.openSnapshot(location.snapshotId())) {
-      return ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());
+      return ExportedSnapshot.collectFiles(location, reader, table);
     }
   }
 
@@ -139,9 +144,13 @@ final class ObjectResolver {
     }
   }
 
+  private static SnapshotKey createKey(ExportedSnapshot snapshot) {
+    return new SnapshotKey(snapshot.location(), snapshot.recoveryCount());
+  }
+
   private Map<String, byte[]> loadManifests(ExportedSnapshot snapshot) {
     return manifests.get(
-        snapshot.location(),
+        createKey(snapshot),
         _ -> {
           SchemaMapping.checkTimestamps(snapshot, scheduler);
           return Manifests.writeManifests(
@@ -154,7 +163,7 @@ final class ObjectResolver {
 
   private PuffinFile loadVector(ExportedSnapshot snapshot, ExportedFile file) {
     return vectors.get(
-        new FileKey(snapshot.location(), file.object().id()),
+        new FileKey(createKey(snapshot), file.object().id()),
         _ ->
             PuffinFile.encodeFile(
                 snapshot.location().getUri(file.getDataName()),
@@ -171,7 +180,7 @@ final class ObjectResolver {
     }
     RescaledFile rescaled =
         rescaledFiles.get(
-            new FileKey(snapshot.location(), file.object().id()),
+            new FileKey(createKey(snapshot), file.object().id()),
             _ ->
                 new RescaledFile(
                     () -> reader.openDataFile(file.object()),

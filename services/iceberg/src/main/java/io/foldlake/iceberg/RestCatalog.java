@@ -156,7 +156,7 @@ final class RestCatalog {
     try (SnapshotReader reader = outdatedFiles.openLatestSnapshot(table, isPyIceberg)) {
       Snapshot snapshot = reader.getSnapshot();
       var location = new SnapshotLocation(table.getTableId(), snapshot.getSnapshotId());
-      var exported = ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());
+      var exported = ExportedSnapshot.collectFiles(location, reader, table);
       SchemaMapping.checkTimestamps(exported, scheduler);
       if (isPyIceberg
           && !Boolean.parseBoolean(findHeader.apply(NullCollectionCheck.WAIVER_HEADER))) {

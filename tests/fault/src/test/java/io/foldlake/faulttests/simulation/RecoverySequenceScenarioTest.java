@@ -22,17 +22,23 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.iceberg.ExportedObjects;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.BucketState;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -350,6 +356,45 @@ class RecoverySequenceScenarioTest {
 
           assertThat(readChangedKeys(scenario, nodes.getLast())).containsExactly(3L);
         });
+  }
+
+  @Test
+  void runningNodeExportsNoFileOfALostSnapshotWhoseIdIsIssuedAgain() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String key = createTable(scenario, OTHER) + "/2/";
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitKey(scenario, 2);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          SimulatedNode gateway = nodes.getLast();
+          var running = new ExportedObjects(gateway.getTableService(), gateway.getProcess());
+          String lostFileKey = key + findNewestFileName(scenario);
+          Function<String, Optional<ByteBuffer>> readObject =
+              objectKey ->
+                  scenario.cluster.callGateway(gateway, _ -> running.readObject(objectKey));
+          ByteBuffer lostManifest = readObject.apply(key + "data-manifest.avro").orElseThrow();
+          assertThat(readObject.apply(lostFileKey)).isPresent();
+          nodes.forEach(node -> node.damageCopy(name));
+          nodes.stream().limit(3).forEach(node -> node.crashNode(false, Duration.ofSeconds(1)));
+          scenario.cluster.getLogGroup().getState().restoreSnapshot(oldState);
+          recoverTables(scenario, true);
+          commitKey(scenario, 3);
+
+          assertThat(readObject.apply(lostFileKey)).isEmpty();
+          assertThat(readObject.apply(key + findNewestFileName(scenario))).isPresent();
+          assertThat(readObject.apply(key + "data-manifest.avro").orElseThrow())
+              .isNotEqualTo(lostManifest);
+        });
+  }
+
+  private static String findNewestFileName(Scenario scenario) {
+    BucketState bucket =
+        callService(scenario, service -> service.openTable(OTHER, null).readHead().snapshot())
+            .getBuckets()
+            .getFirst();
+    return HexFormat.of().toHexDigits(bucket.runs().getLast().slices().getFirst().file().id())
+        + ".parquet";
   }
 
   private static List<Long> readChangedKeys(Scenario scenario, SimulatedNode gateway) {
