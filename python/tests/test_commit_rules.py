@@ -21,8 +21,9 @@ def test_refuses_a_repetition_with_an_added_delete_of_key_zero(table):
         table.open_writer("job", 1).upsert_rows({"id": [1, 0], "value": ["a", None], "_op": ["U", "D"]})
 
 
-def test_repeats_partial_deletes_with_other_columns(client, table):
-    options = {"merge_rule": "partial_update"}
+@pytest.mark.parametrize("merge_rule", ["partial_update", "aggregation"])
+def test_repeats_partial_deletes_with_other_columns(client, table, merge_rule):
+    options = {"merge_rule": merge_rule}
     partial = client.create_table(f"{table.name}_partial", table.schema, "id", options=options)
     partial.open_writer("job").delete_rows([1])
     assert partial.open_writer("job", 1).upsert_rows({"id": [1], "value": ["a"], "_op": ["D"]}).is_duplicate

@@ -7,7 +7,6 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.condition.Vote;
 import io.foldlake.table.metadata.ColumnChecksums;
-import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.ArrayList;
@@ -68,8 +67,8 @@ final class Repetitions {
       CommitterProtocol.CommitDescriptor repetition) {
     ColumnChecksums first = original.columnChecksums();
     ColumnChecksums second = repetition.columnChecksums();
-    // The content hash of a partial update covers its column list, even if it has only deletes.
-    boolean isPartial = definition.options().merge().rule() == MergeOptions.Rule.PARTIAL_UPDATE;
+    // The content hash covers which columns a commit omits, even if it has only deletes.
+    boolean isPartial = definition.options().merge().allowsOmittedColumns();
     return first != null
         && second != null
         && (isPartial || first.schemaSnapshotId() != second.schemaSnapshotId())
