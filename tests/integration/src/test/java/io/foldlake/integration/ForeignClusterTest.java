@@ -40,7 +40,7 @@ class ForeignClusterTest {
   @BeforeEach
   void startClusters() {
     own = LocalCluster.startCluster(directory.resolve("own"), 1);
-    foreign = LocalCluster.startCluster(directory.resolve("foreign"), 1);
+    foreign = LocalCluster.startCluster(directory.resolve("foreign"), 2);
     ports = LocalCluster.startCluster(directory.resolve("ports"), 1);
     ports.stopNode(0);
     try (Node node = startStorageNode(own);
@@ -109,7 +109,7 @@ class ForeignClusterTest {
         assertThatThrownBy(() -> node.awaitRegistration(TIMEOUT))
             .hasMessageContainingAll("INVALID_ARGUMENT", "id=moved", "Correct --coordinators");
       }
-      assertThat(client.describeCluster().nodes()).hasSize(1);
+      assertThat(client.describeCluster().nodes()).hasSize(2);
     }
     checkOwnTables();
   }
