@@ -23,53 +23,65 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A storage node, which has the only copies of some files, starts with wrong coordinators. */
+/**
+ * A storage node, which has the only copies of its cluster's files, starts with wrong coordinators.
+ */
 @Timeout(300)
 class ForeignClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int TABLE_COUNT = 8;
   private static final String NODE_ID = "moved";
 
   private final Map<Long, Long> expectedRows = new HashMap<>();
   @TempDir private Path directory;
-  private LocalCluster own;
+  private Node ownFront;
   private LocalCluster foreign;
 
-  /** Has no running node, and only reserves the ports of the storage node. */
+  /** Has no running node, and only reserves the ports of the storage node and of its front. */
   private LocalCluster ports;
 
   @BeforeEach
   void startClusters() {
-    own = LocalCluster.startCluster(directory.resolve("own"), 1);
     foreign = LocalCluster.startCluster(directory.resolve("foreign"), 2);
-    ports = LocalCluster.startCluster(directory.resolve("ports"), 1);
-    ports.stopNode(0);
-    try (Node node = startStorageNode(own);
-        var client = FoldlakeClient.connectTo(own.getEndpoints().getFirst())) {
+    ports = LocalCluster.startCluster(directory.resolve("ports"), 2);
+    List.of(0, 1).forEach(ports::stopNode);
+    ownFront = startOwnFront();
+    try (Node node = startStorageNode(ports);
+        var client = FoldlakeClient.connectTo(ports.getEndpoints().getFirst())) {
       awaitPlacement(node);
-      for (int index = 0; index < 8; index++) {
+      for (int index = 0; index < TABLE_COUNT; index++) {
         expectedRows.clear();
         Table table = CounterTable.createTable(client, "table" + index, Map.of());
         CounterTable.commitChanges(client, table, new Random(1), 10, expectedRows);
-        table.compactTable();
       }
     }
   }
 
   @AfterEach
   void stopClusters() {
-    List.of(own, foreign, ports).forEach(LocalCluster::close);
+    ownFront.close();
+    List.of(foreign, ports).forEach(LocalCluster::close);
   }
 
+  private Node startOwnFront() {
+    return startNode("front", "coordinator,worker,gateway", ports.getConfig(0), ports);
+  }
+
+  /** The first node of {@code cluster} has the ports of the coordinator. */
   private Node startStorageNode(LocalCluster cluster) {
+    return startNode(NODE_ID, "storage", ports.getConfig(1), cluster);
+  }
+
+  private Node startNode(String nodeId, String roles, NodeConfig portOwner, LocalCluster cluster) {
     return new Node(
         NodeConfig.parseArguments(
             List.of(
-                "--id=" + NODE_ID,
-                "--roles=storage",
+                "--id=" + nodeId,
+                "--roles=" + roles,
                 "--memory=1g",
                 "--replicas=1",
-                "--data-dir=" + directory.resolve(NODE_ID),
-                "--port=" + ports.getConfig(0).basePort(),
+                "--data-dir=" + directory.resolve(nodeId),
+                "--port=" + portOwner.basePort(),
                 "--coordinators=127.0.0.1:" + cluster.getConfig(0).basePort())));
   }
 
@@ -86,14 +98,13 @@ class ForeignClusterTest {
   }
 
   private void checkOwnTables() {
-    try (Node node = startStorageNode(own);
-        var client = FoldlakeClient.connectTo(own.getEndpoints().getFirst())) {
+    try (Node node = startStorageNode(ports);
+        var client = FoldlakeClient.connectTo(ports.getEndpoints().getFirst())) {
       awaitPlacement(node);
       // The restart empties the caches.
-      own.stopNode(0);
-      own.startNode(0);
-      own.waitUntilReady();
-      for (int index = 0; index < 8; index++) {
+      ownFront.close();
+      ownFront = startOwnFront();
+      for (int index = 0; index < TABLE_COUNT; index++) {
         Table table = client.openTable("table" + index);
         assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(expectedRows);
         assertThat(CounterTable.foldChanges(table)).isEqualTo(expectedRows);
