@@ -135,3 +135,32 @@ def test_repeats_a_request_with_a_longer_ping_timeout():
     retry.wait_for_retry("grpc://127.0.0.1:0", flight.FlightUnavailableError("ping timeout"))
 
     assert retry.get_ping_timeout_seconds() > first_timeout_seconds
+
+
+def test_keeps_the_ping_timeout_of_a_stream_whose_connections_are_lost(monkeypatch):
+    get_time = time.monotonic
+    timeouts = []
+
+    def lose_connection(pool, endpoint, ping_timeout_seconds, ticket):
+        timeouts.append(ping_timeout_seconds)
+        yield None
+        # The last failure follows the start of its call at once, as on a slow link.
+        if len(timeouts) <= 2:
+            offset_seconds = 3600 * len(timeouts)
+            monkeypatch.setattr(time, "monotonic", lambda: get_time() + offset_seconds)
+        if len(timeouts) <= 3:
+            raise flight.FlightUnavailableError("ping timeout")
+
+    monkeypatch.setattr(foldlake.streams, "_read_chunks", lose_connection)
+    count_rows(GatewayPool(["grpc://127.0.0.1:0"], 60, Credentials()))
+    assert timeouts == [10, 10, 10, 40]
+
+
+def test_connects_over_a_link_whose_handshake_takes_three_seconds(start_gateway):
+    class DistantProxy(PingProxy):
+        def _forward_chunks(self, source, target):
+            time.sleep(3)
+            super()._forward_chunks(source, target)
+
+    with closing(DistantProxy(start_gateway(send_snapshot).port)) as proxy:
+        assert count_rows(GatewayPool([proxy.endpoint], 5, Credentials())) == 1

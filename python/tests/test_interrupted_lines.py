@@ -33,9 +33,9 @@ class Interrupter:
     def raise_if_new(self, frame, event):
         caller = frame.f_back
         point = (event, frame.f_code, frame.f_lasti, caller.f_code, caller.f_lasti)
-        # Python runs no handler between the body of `with` and `__exit__`, and ignores a finalizer's error.
+        # Python runs no handler at `try` or just before `__exit__`, and ignores the error of a finalizer.
         line = linecache.getline(frame.f_code.co_filename, frame.f_lineno).lstrip()
-        if (event == "line" and line.startswith("with ")) or sys.exc_info()[0] is GeneratorExit:
+        if (event == "line" and line.startswith(("with ", "try:"))) or sys.exc_info()[0] is GeneratorExit:
             return
         if not self.has_raised and point not in self.points:
             self.points.add(point)

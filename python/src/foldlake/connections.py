@@ -24,7 +24,6 @@ _CHANNEL_OPTIONS = [
     ("grpc.keepalive_time_ms", 1000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.min_reconnect_backoff_ms", 2000),
     ("grpc.max_reconnect_backoff_ms", 2000),
 ]
 _GRPC_THREAD_NAMES = {b"event_engine\n", b"grpc_global_tim\n", b"grpc_shutdown\n", b"lifeguard\n"}
@@ -82,7 +81,12 @@ class ConnectionCache:
 
     def _open_connection(self, endpoint: str, ping_timeout_seconds: int) -> _Connection:
         _FORK_GUARD.is_grpc_running = _FORK_GUARD.has_new_connections = True
-        timeout_names = ["grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms"]
+        # The last of these is the timeout of connecting, which takes three round trips with TLS.
+        timeout_names = [
+            "grpc.keepalive_timeout_ms",
+            "grpc.http2.ping_timeout_ms",
+            "grpc.min_reconnect_backoff_ms",
+        ]
         options = _CHANNEL_OPTIONS + [(name, 1000 * ping_timeout_seconds) for name in timeout_names]
         security_options = self._credentials.get_connection_options(endpoint)
         try:

@@ -280,8 +280,11 @@ class RetryPolicy:
         if self._has_effect and (was_sent if error is None else isinstance(error, CommitUnknownError)):
             self.is_outcome_unknown = True
 
-    def wait_for_retry(self, endpoint: str, cause: Exception) -> None:
-        """Return when the request should be repeated, or raise its typed error."""
+    def wait_for_retry(self, endpoint: str, cause: Exception, *, can_be_slow: bool = True) -> None:
+        """Return when the request should be repeated, or raise its typed error.
+
+        Without `can_be_slow`, a ping timeout is taken for a lost connection, and the next one is as short.
+        """
         # The frames of a failed attempt refer to its gRPC call, which would keep gRPC running across a fork.
         traceback.clear_frames(cause.__traceback__)
         check_abandonment()
@@ -294,7 +297,9 @@ class RetryPolicy:
         self.record_outcome(cause)
         if error is None:
             is_ping_timeout = _PING_TIMEOUT_PATTERN.search(str(cause))
-            if is_ping_timeout and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
+            if is_ping_timeout and not can_be_slow:
+                self.record_progress()
+            elif is_ping_timeout and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
                 self._ping_timeout_index += 1
                 self.record_progress()
             error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")

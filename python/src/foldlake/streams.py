@@ -78,6 +78,7 @@ def read_sections(
         endpoint = first_endpoint or pool.get_endpoint()
         first_endpoint = None
         accepted_time = None
+        start_time = message_time = time.monotonic()
         ticket = flight.Ticket(encode_ticket())
         try:
             with closing(_read_chunks(pool, endpoint, retry.get_ping_timeout_seconds(), ticket)) as chunks:
@@ -88,6 +89,7 @@ def read_sections(
                     yield pa.record_batch([]), {}
                 received_row_count = 0
                 for chunk in chunks:
+                    message_time = time.monotonic()
                     metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
                     rows = _apply_row_mask(chunk.data, metadata.pop("row_mask", None))
                     batch = rows.slice(min(yielded_row_count - received_row_count, len(rows)))
@@ -109,5 +111,8 @@ def read_sections(
                 and isinstance(parse_error(str(error)), TemporarilyRefusedError | None)
             ):
                 retry.record_progress()
-            retry.wait_for_retry(endpoint, error)
+            # On a slow link, a ping times out while messages arrive, or else soon after the call's start.
+            timeout_seconds, now = retry.get_ping_timeout_seconds(), time.monotonic()
+            can_be_slow = now - message_time < timeout_seconds / 2 or now - start_time < 1.5 * timeout_seconds
+            retry.wait_for_retry(endpoint, error, can_be_slow=can_be_slow)
             pool.nodes.record_failure(endpoint)

@@ -25,6 +25,7 @@ public final class ConnectionCheck {
       for (Gateway gateway : gateways) {
         GatewayCall call = gateway.startCall(FlightMethod.DO_ACTION, listener);
         calls.add(call);
+        call.disableFailover();
         call.requestMessages(2);
         call.sendMessage(Gateway.encodeAction("check_health", Json.encodeObject()));
         call.finishSending();

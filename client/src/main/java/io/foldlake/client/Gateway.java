@@ -51,7 +51,7 @@ final class Gateway {
   /** Replaces a connection that is probably dead. */
   private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Its bound for a connection whose gateway answers the {@link LinkProbe}. */
+  /** Its bound for a connection with an upload, whose gateway answers the {@link LinkProbe}. */
   private static final long MAX_CONNECTION_TIMEOUT_NANOS = 64 * CONNECTION_TIMEOUT_NANOS;
 
   private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -64,7 +64,7 @@ final class Gateway {
   private final LivenessReports liveness;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
   private final LinkProbe probe;
-  private long connectionTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
+  private volatile long connectionTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
   private @Nullable ManagedChannel channel;
   private volatile @Nullable GatewayCall healthCheck;
   private long healthCheckNanos = System.nanoTime();
@@ -122,10 +122,14 @@ final class Gateway {
     } else if (isUnresponsive) {
       channel.resetConnectBackoff();
     }
+    ManagedChannel current = channel;
     GatewayCall call =
         new GatewayCall(
             this,
-            channel.newCall(method.getDescriptor(), probe.addByteCounter(method.getCallOptions())),
+            inboundListener ->
+                current.newCall(
+                    method.getDescriptor(),
+                    probe.addByteCounter(method.getCallOptions(), inboundListener)),
             listener);
     calls.add(call);
     call.startCall();
@@ -135,6 +139,13 @@ final class Gateway {
   void recordResponse() {
     hasResponded = true;
     lastResponseNanos = System.nanoTime();
+  }
+
+  /** A prompt reply to an upload shows that the link needs no longer timeout. */
+  void recordUploadReply(long waitNanos) {
+    if (waitNanos < CONNECTION_TIMEOUT_NANOS) {
+      connectionTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
+    }
   }
 
   void removeCall(GatewayCall call, Status status) {
@@ -176,12 +187,15 @@ final class Gateway {
       if (!isUnresponsive && probe.canHaveQueuedData() && checkSilenceNanos > SILENCE_NANOS / 2) {
         probe.startCheck(nowNanos);
       }
-      boolean isLinkSlow = probeSilenceNanos < CONNECTION_TIMEOUT_NANOS;
-      if (checkSilenceNanos > (isLinkSlow ? connectionTimeoutNanos : CONNECTION_TIMEOUT_NANOS)) {
+      // The progress of a download is visible, but not that of an upload in the socket's buffer.
+      boolean isLinkSlow =
+          probeSilenceNanos < CONNECTION_TIMEOUT_NANOS
+              && calls.stream().anyMatch(GatewayCall::hasUpload);
+      long timeoutNanos = isLinkSlow ? connectionTimeoutNanos : CONNECTION_TIMEOUT_NANOS;
+      if (Math.min(checkSilenceNanos, probe.getInboundSilenceNanos(nowNanos)) > timeoutNanos) {
         // The connection is dead, or its buffers take longer to drain, which the retry must allow.
         if (isLinkSlow) {
-          connectionTimeoutNanos =
-              Math.min(4 * connectionTimeoutNanos, MAX_CONNECTION_TIMEOUT_NANOS);
+          connectionTimeoutNanos = Math.min(4 * timeoutNanos, MAX_CONNECTION_TIMEOUT_NANOS);
         }
         closeConnection(UNANSWERED_CHECK);
       } else if (bestAlternative != Health.UNRESPONSIVE
@@ -191,8 +205,12 @@ final class Gateway {
                   + timeout.getTimeoutNanos(nowNanos)) {
         cancelCalls(UNANSWERED_CHECK, timeout);
       }
-    } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
-      calls.forEach(call -> call.cancelCall("the gateway cannot reach the coordinator"));
+    } else if (isIsolated
+        && bestAlternative == Health.HEALTHY
+        && calls.stream().anyMatch(GatewayCall::canFailOver)) {
+      calls.stream()
+          .filter(GatewayCall::canFailOver)
+          .forEach(call -> call.cancelCall("the gateway cannot reach the coordinator"));
     } else if (checkAgeNanos > SILENCE_NANOS
         && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
             || silenceNanos
@@ -231,14 +249,14 @@ final class Gateway {
             || (healthCheck != null && nowNanos - healthCheckNanos > SILENCE_NANOS / 2));
   }
 
-  /** Marks the gateway as unresponsive, and keeps only its health check. */
+  /** Marks the gateway as unresponsive, and keeps only the calls that cannot move. */
   private void cancelCalls(String reason, SuspicionTimeout timeout) {
     if (!isUnresponsive) {
       timeout.recordSuspicion(System.nanoTime());
     }
     isUnresponsive = true;
     calls.stream()
-        .filter(call -> !call.equals(healthCheck))
+        .filter(call -> call.canFailOver() && !call.equals(healthCheck))
         .forEach(call -> call.cancelCall(reason));
   }
 

@@ -4,6 +4,8 @@ import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call, which its {@link Gateway} cancels if the gateway stops answering. Thread-safe. */
@@ -30,16 +32,22 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
   private final Gateway gateway;
   private final ClientCall<byte[], byte[]> call;
   private final Listener listener;
+  private final AtomicLong sentBytes = new AtomicLong();
   private boolean isCancelled;
   private volatile boolean wasConnected;
   private volatile boolean isWaiting = true;
   private volatile boolean canBeIdle;
+  private volatile boolean canFailOver = true;
   private volatile long lastActivityNanos = System.nanoTime();
 
-  GatewayCall(Gateway gateway, ClientCall<byte[], byte[]> call, Listener listener) {
+  /** {@code callFactory} takes the listener of the call's inbound bytes. */
+  GatewayCall(
+      Gateway gateway,
+      Function<Runnable, ClientCall<byte[], byte[]>> callFactory,
+      Listener listener) {
     this.gateway = gateway;
-    this.call = call;
     this.listener = listener;
+    this.call = callFactory.apply(this::recordInboundBytes);
   }
 
   synchronized void startCall() {
@@ -65,6 +73,7 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
 
   synchronized void sendMessage(byte[] message) {
     if (!isCancelled) {
+      sentBytes.addAndGet(message.length);
       call.sendMessage(message);
     }
   }
@@ -96,6 +105,15 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
     canBeIdle = true;
   }
 
+  /** Declares that no other gateway can take the call, so that it ends only with its connection. */
+  void disableFailover() {
+    canFailOver = false;
+  }
+
+  boolean canFailOver() {
+    return canFailOver;
+  }
+
   boolean canBeIdle() {
     return canBeIdle;
   }
@@ -104,10 +122,28 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
     return isWaiting ? nowNanos - lastActivityNanos : 0;
   }
 
+  /** Returns whether the call has sent enough to delay a health check on a slow link. */
+  boolean hasUpload() {
+    return sentBytes.get() >= LinkProbe.MIN_QUEUED_BYTES;
+  }
+
+  /** On a slow link, one message can take longer than any timeout. */
+  private void recordInboundBytes() {
+    long nowNanos = System.nanoTime();
+    // Bytes that nobody waits for may have been in this process's buffer for any time.
+    if (isWaiting) {
+      gateway.recordResponse();
+      if (hasUpload()) {
+        gateway.recordUploadReply(nowNanos - lastActivityNanos);
+      }
+    }
+    lastActivityNanos = nowNanos;
+  }
+
   @Override
   public void onMessage(byte[] message) {
+    // A message can be empty.
     lastActivityNanos = System.nanoTime();
-    // A message that nobody waits for may have been in this process's buffer for any time.
     if (isWaiting) {
       gateway.recordResponse();
     }

@@ -17,34 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkProbe {
   /** Less data than this delays no health check. */
-  private static final long MIN_QUEUED_BYTES = 32 << 10;
+  static final long MIN_QUEUED_BYTES = 32 << 10;
 
   private static final long CHECK_TIMEOUT_SECONDS = 10;
 
   private final Supplier<ManagedChannel> channelFactory;
   private final AtomicLong transferredBytes = new AtomicLong();
-  private final ClientStreamTracer.Factory byteCounter =
-      new ClientStreamTracer.Factory() {
-        @Override
-        public ClientStreamTracer newClientStreamTracer(
-            ClientStreamTracer.StreamInfo info, Metadata headers) {
-          return new ClientStreamTracer() {
-            @Override
-            public void inboundWireSize(long sizeBytes) {
-              transferredBytes.addAndGet(sizeBytes);
-            }
-
-            @Override
-            public void outboundWireSize(long sizeBytes) {
-              transferredBytes.addAndGet(sizeBytes);
-            }
-          };
-        }
-      };
 
   private @Nullable ManagedChannel channel;
   private long checkNanos = System.nanoTime();
   private volatile long lastReplyNanos = System.nanoTime();
+  private volatile long lastInboundNanos = System.nanoTime();
   private volatile long drainedBytes;
   private volatile boolean isChecking;
 
@@ -52,9 +35,38 @@ final class LinkProbe {
     this.channelFactory = channelFactory;
   }
 
-  /** Returns options with which a call of the main connection counts its bytes. */
-  CallOptions addByteCounter(CallOptions options) {
-    return options.withStreamTracerFactory(byteCounter);
+  /**
+   * Returns options with which a call of the main connection counts its bytes, and runs {@code
+   * inboundListener} for each part of a message that it receives.
+   */
+  CallOptions addByteCounter(CallOptions options, Runnable inboundListener) {
+    return options.withStreamTracerFactory(
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+              @Override
+              public void inboundWireSize(long sizeBytes) {
+                transferredBytes.addAndGet(sizeBytes);
+                if (sizeBytes > 0) {
+                  lastInboundNanos = System.nanoTime();
+                  inboundListener.run();
+                }
+              }
+
+              @Override
+              public void outboundWireSize(long sizeBytes) {
+                transferredBytes.addAndGet(sizeBytes);
+              }
+            };
+          }
+        });
+  }
+
+  /** Returns for how long the main connection has received no byte of any message. */
+  long getInboundSilenceNanos(long nowNanos) {
+    return nowNanos - lastInboundNanos;
   }
 
   /** Returns whether the main connection has carried data since it was last seen to be drained. */

@@ -173,6 +173,7 @@ final class ResumableStream implements AutoCloseable {
   /** Makes every later failure final, for a stream whose rows are not repeatable. */
   void disableRetries() {
     canRetry = false;
+    requireNonNull(call).disableFailover();
   }
 
   /** Returns the gateway of the current attempt. */

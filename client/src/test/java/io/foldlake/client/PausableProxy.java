@@ -22,6 +22,7 @@ final class PausableProxy implements AutoCloseable {
   private volatile boolean isPaused;
   private volatile List<Socket> delayedSockets = List.of();
   private volatile long delayEndNanos;
+  private volatile List<Socket> throttledSockets = List.of();
 
   PausableProxy(int targetPort) throws IOException {
     var unused =
@@ -54,6 +55,11 @@ final class PausableProxy implements AutoCloseable {
     delayedSockets = List.copyOf(sockets);
   }
 
+  /** Forwards about 80 KB a second on the current connections, and nothing on later ones. */
+  void throttleConnections() {
+    throttledSockets = List.copyOf(sockets);
+  }
+
   void closeConnections() {
     for (Socket socket : sockets) {
       try {
@@ -75,7 +81,14 @@ final class PausableProxy implements AutoCloseable {
       if (delayedSockets.contains(source)) {
         TimeUnit.NANOSECONDS.sleep(delayEndNanos - System.nanoTime());
       }
-      target.getOutputStream().write(buffer, 0, length);
+      if (throttledSockets.isEmpty()) {
+        target.getOutputStream().write(buffer, 0, length);
+      } else if (throttledSockets.contains(source)) {
+        for (int offset = 0; offset < length; offset += 1024) {
+          target.getOutputStream().write(buffer, offset, Math.min(1024, length - offset));
+          Thread.sleep(12);
+        }
+      }
     }
     target.close();
     return true;
