@@ -38,3 +38,11 @@ We ship [our own driver](../jdbc-driver.md), and `JdbcGuard` refuses these uses 
 ## Tests
 
 `JdbcTimesTest` and `JdbcValuesTest` for our driver. For Arrow's, `refusesWhatTheUrlDoesNotDeclareSafe` and `refusesResultsThatTheDriverChangesInUtc` in `SqlValuesTest`.
+
+## Still open (K25 after 0.2.0)
+
+A URL with a false `jvmTimeZone` or `shortParameters` still gets changed values. The tables above show why no server can detect that: the right and the wrong value are the same bytes.
+The one contradiction that reaches the gateway, a `timeZone` property other than UTC, is now refused.
+
+Removing both declarations would refuse every number parameter and every timestamp column for the programs whose declarations are true, and those would gain nothing. We did not do it.
+`ArrowDriverUrlTest` has the refusal, and `keepsAnInstantOutsideUtc` and `keepsEveryDigitOfANumber`, which are expected to fail.

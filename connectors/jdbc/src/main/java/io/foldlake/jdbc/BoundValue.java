@@ -10,6 +10,7 @@ import java.util.Calendar;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ interface BoundValue {
   static BoundValue convertValue(@Nullable Object value, @Nullable Calendar calendar)
       throws SQLException {
     if (value instanceof Array array) {
-      return convertValue(array.getArray(), calendar);
+      return convertValue(getElements(array), calendar);
     } else if (value instanceof Collection<?> elements) {
       return combineValues("[", convertValues(elements), "]");
     } else if (value instanceof Map<?, ?> map) {
@@ -47,6 +48,18 @@ interface BoundValue {
       parameters.add(parameter);
       return "$" + parameters.size();
     };
+  }
+
+  /** JDBC has no type code for UUID, so such an array holds strings. */
+  private static Object getElements(Array array) throws SQLException {
+    if (!"UUID".equalsIgnoreCase(array.getBaseTypeName())) {
+      return array.getArray();
+    }
+    List<@Nullable UUID> ids = new ArrayList<>();
+    for (Object element : (Object[]) array.getArray()) {
+      ids.add(element == null ? null : ValueConverter.convertValue(element, UUID.class, null));
+    }
+    return ids;
   }
 
   private static List<BoundValue> convertValues(Collection<?> values) throws SQLException {

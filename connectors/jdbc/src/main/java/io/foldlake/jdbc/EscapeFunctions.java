@@ -22,6 +22,7 @@ final class EscapeFunctions {
   /** By name and argument count, the functions that DuckDB lacks or defines differently. */
   private static final Map<String, String> TEMPLATES =
       Map.ofEntries(
+          entry("ATAN2/2", "atan2(%2$s, %1$s)"),
           entry("LOG/1", "ln(%s)"),
           entry("RAND/0", "random()"),
           entry("TRUNCATE/2", "trunc(%s, %s)"),

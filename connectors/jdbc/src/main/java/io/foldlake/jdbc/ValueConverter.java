@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a value to the class that a getter or setter names. A conversion that would change the
- * value is refused, except to a floating-point number or to a part of a timestamp.
+ * value is refused, except to a floating-point number or to a {@code java.sql} date or time.
  */
 final class ValueConverter {
   private interface Conversion {
@@ -55,8 +55,8 @@ final class ValueConverter {
           createEntry(OffsetDateTime.class, ValueConverter::convertToOffsetTime),
           createEntry(ZonedDateTime.class, value -> convertToOffsetTime(value).toZonedDateTime()),
           createEntry(LocalDateTime.class, ValueConverter::convertToLocalTimestamp),
-          createEntry(LocalDate.class, value -> convertToLocalTimestamp(value).toLocalDate()),
-          createEntry(LocalTime.class, ValueConverter::convertToLocalTime),
+          createEntry(LocalDate.class, ValueConverter::convertToExactDate),
+          createEntry(LocalTime.class, value -> (LocalTime) parseIfText(value)),
           createEntry(Duration.class, ValueConverter::convertToDuration),
           createEntry(Period.class, ValueConverter::convertToPeriod),
           Map.entry(Timestamp.class, ValueConverter::convertToTimestamp),
@@ -111,6 +111,10 @@ final class ValueConverter {
       return isTimestamp && typeCode == Types.TIMESTAMP_WITH_TIMEZONE
           ? date.toInstant()
           : convertToType(LegacyTimes.convertToLocal(date, null), typeCode);
+    }
+    // A setter that names such a type asks for that part of a timestamp.
+    if (value instanceof LocalDateTime time && (typeCode == Types.DATE || typeCode == Types.TIME)) {
+      return typeCode == Types.DATE ? time.toLocalDate() : time.toLocalTime();
     }
     // Frameworks name TIMESTAMP for both kinds of timestamp.
     return typeCode == Types.TIMESTAMP && isInstant(value)
@@ -195,6 +199,14 @@ final class ValueConverter {
       throw new DateTimeException("it has a time zone; use an OffsetDateTime or Instant");
     }
     return time instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) time;
+  }
+
+  private static LocalDate convertToExactDate(Object value) {
+    LocalDateTime time = convertToLocalTimestamp(value);
+    if (!time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+      throw new DateTimeException("it has a time of day; read a LocalDateTime, or cast it to DATE");
+    }
+    return time.toLocalDate();
   }
 
   private static LocalTime convertToLocalTime(Object value) {

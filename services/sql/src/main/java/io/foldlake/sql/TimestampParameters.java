@@ -2,10 +2,12 @@ package io.foldlake.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.sql.ParameterInference.Occurrence;
+import io.foldlake.sql.TimestampOperands.TimeKind;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -13,8 +15,12 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -33,7 +39,7 @@ final class TimestampParameters {
 
   /**
    * Throws INVALID_ARGUMENT if a value has a {@link QueryParameter#localText} that differs from its
-   * instant, and the admitted {@code statement} accepts both.
+   * instant, and the admitted {@code statement} does not determine which one it means.
    */
   static List<QueryParameter> resolveValues(
       Session session, String statement, List<QueryParameter> values) {
@@ -70,20 +76,91 @@ final class TimestampParameters {
         values.stream().anyMatch(value -> value.localText() != null)
             ? session.inferParameterTypes(probe)
             : ParameterInference.tryBind(session, probe).orElse(Map.of());
+    SortedSet<Integer> markedIndexes = new TreeSet<>();
+    var plainComparisons = new IdentityHashMap<JsonNode, Boolean>();
     for (int index : unresolvedIndexes) {
       String name = names.get(index);
+      List<Occurrence> occurrences = inference.getOccurrences(name);
       ColumnType expectedType = SqlTypes.parseTypeName(types.getOrDefault(name, "VARCHAR"));
-      resolved.set(
-          index,
-          matchPrecision(
-              selectLocalOrInstant(name, values.get(index), expectedType),
-              expectedType,
-              inference.getOccurrences(name)));
+      QueryParameter value = convertValue(name, values.get(index), expectedType, occurrences);
+      resolved.set(index, value);
+      for (Occurrence occurrence : occurrences) {
+        boolean isMarked =
+            hasTwoValues(values.get(index))
+                && occurrence.getRole() != ParameterDeclaration.Role.CAST
+                && !acceptsAnyInstant(occurrence)
+                && !plainComparisons.computeIfAbsent(
+                    occurrence.parent(), TimestampParameters::comparesOneColumn);
+        if (isMarked) {
+          markedIndexes.add(index);
+        }
+        literals.put(
+            occurrence.span(),
+            _ ->
+                isMarked
+                    ? TimestampOperands.formatMarker(name, value.typeName())
+                    : value.formatLiteral());
+      }
+    }
+    if (markedIndexes.isEmpty()) {
+      return resolved;
+    }
+    String marked = TokenSpan.replaceSpans(StatementGuard.removeExplain(statement), literals);
+    int firstIndex = markedIndexes.getFirst();
+    // A marker does not bind where it is evaluated, as in the argument of a table function.
+    Map<String, Set<TimeKind>> requiredKinds =
+        ParameterInference.tryProbe(() -> TimestampOperands.findRequiredKinds(session, marked))
+            .orElseThrow(() -> createAmbiguityError(names.get(firstIndex), values.get(firstIndex)));
+    for (int index : markedIndexes) {
+      String name = names.get(index);
+      Set<TimeKind> kinds = requiredKinds.getOrDefault(name, Set.of());
+      List<Occurrence> occurrences = inference.getOccurrences(name);
+      ColumnType inferredType = SqlTypes.parseTypeName(types.getOrDefault(name, "VARCHAR"));
+      boolean isInstant = inferredType.timeZone() != null;
+      if (kinds.contains(isInstant ? TimeKind.LOCAL : TimeKind.INSTANT)) {
+        // An unmarked occurrence needs the inferred kind.
+        if (kinds.size() > 1 || occurrences.size() > 1) {
+          throw createAmbiguityError(name, values.get(index));
+        }
+        var type =
+            new ColumnType(
+                Kind.TIMESTAMP, 0, Math.max(6, inferredType.scale()), isInstant ? null : "UTC");
+        resolved.set(index, convertValue(name, values.get(index), type, occurrences));
+      }
     }
     return resolved;
   }
 
-  private static boolean isResolvable(QueryParameter value) {
+  private static QueryParameter convertValue(
+      String name, QueryParameter value, ColumnType expectedType, List<Occurrence> occurrences) {
+    return matchPrecision(
+        selectLocalOrInstant(name, value, expectedType), expectedType, occurrences);
+  }
+
+  /** Returns whether the only other operand is a column, whose type DuckDB then infers. */
+  private static boolean comparesOneColumn(JsonNode node) {
+    return node.path("type").asText().startsWith("COMPARE_")
+        && node.valueStream()
+            .flatMap(child -> child.isArray() ? child.valueStream() : Stream.of(child))
+            .filter(child -> child.has("class") && !SyntaxTrees.hasClass(child, "PARAMETER"))
+            .map(child -> child.path("class").asText())
+            .toList()
+            .equals(List.of("COLUMN_REF"));
+  }
+
+  /** Returns whether the local time and the instant of {@code value} can give different results. */
+  private static boolean hasTwoValues(QueryParameter value) {
+    return value.localText() != null
+        && !(Execution.getCurrentExecution().isUtc()
+            && removeTrailingZeros(value.localText() + "Z")
+                .equals(removeTrailingZeros(requireNonNull(value.text()))));
+  }
+
+  private static String removeTrailingZeros(String instant) {
+    return instant.replaceFirst("(?:\\.0*|(\\.\\d{0,8}[1-9])0*)Z$", "$1Z");
+  }
+
+  static boolean isResolvable(QueryParameter value) {
     return value.text() != null
         && List.of(TIME_NANOS, LOCAL_NANOS, INSTANT, INSTANT_NANOS).contains(value.typeName());
   }
@@ -107,10 +184,14 @@ final class TimestampParameters {
       return new QueryParameter(
           value.typeName().equals(INSTANT_NANOS) ? LOCAL_NANOS : LOCAL, value.localText());
     }
-    if (Execution.getCurrentExecution().isUtc() && (value.localText() + "Z").equals(value.text())) {
-      return value;
+    if (hasTwoValues(value)) {
+      throw createAmbiguityError(name, value);
     }
-    throw FoldlakeException.invalidArgument(
+    return value;
+  }
+
+  private static FoldlakeException createAmbiguityError(String name, QueryParameter value) {
+    return FoldlakeException.invalidArgument(
         "parameter=$%s can be the local time %.40s or the instant %.40s; write it as ?::TIMESTAMP or ?::TIMESTAMPTZ, or set a LocalDateTime or an Instant",
         name, value.localText(), value.text());
   }

@@ -238,6 +238,75 @@ class JdbcTimesTest extends JdbcClusterTest {
         .containsExactly("true, false, true");
   }
 
+  /** Each condition selects exactly row 1, unless {@code bound} is shifted. */
+  private void checkExactBound(String column, Timestamp bound, String otherKind)
+      throws SQLException {
+    String early = otherKind + " '2000-01-01 00:00:00'";
+    String late = otherKind + " '2100-01-01 00:00:00'";
+    for (String condition :
+        List.of(
+            "@ BETWEEN ? AND LATE AND @ BETWEEN EARLY AND ?",
+            "@ >= coalesce(?, EARLY) AND coalesce(?, LATE) >= @",
+            "@ = greatest(?, EARLY) AND @ = least(?, LATE)",
+            "@ IN (?, EARLY) AND @ = CASE WHEN id > 0 THEN ? ELSE EARLY END",
+            "@ + INTERVAL 1 DAY = coalesce(?, EARLY) + INTERVAL 1 DAY AND ? BETWEEN @ AND LATE",
+            "@ - coalesce(?, EARLY) = INTERVAL 0 DAY AND list_contains([?, EARLY], @)",
+            "@ = ? AND @ < LATE AND EXISTS (FROM range(1) JOIN times t ON t.@ = coalesce(?, EARLY))",
+            "coalesce(@, EARLY) = ? AND (SELECT max(@) FROM times WHERE id = 1) = coalesce(?, LATE)")) {
+      String sql = condition.replace("@", column).replace("EARLY", early).replace("LATE", late);
+      assertThat(findIds(sql, bound, bound)).as(sql).containsExactly("1");
+    }
+    for (String condition :
+        List.of(
+            "@ = (SELECT coalesce(?, EARLY))",
+            "@ = ANY([?, EARLY])",
+            "@ IN (SELECT ? UNION ALL SELECT EARLY)",
+            "@ IN (FROM unnest([?, EARLY]))",
+            "hour(@) = hour(coalesce(?, EARLY))",
+            "coalesce(local, zoned) = coalesce(?, EARLY)")) {
+      String sql = condition.replace("@", column).replace("EARLY", early);
+      assertThatThrownBy(() -> findIds(sql, bound), sql).hasMessageContaining("?::TIMESTAMPTZ");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Europe/Berlin", "America/New_York"})
+  void keepsTheMeaningOfATimestampBesideOtherOperands(String zone) throws SQLException {
+    setJvmZone(zone);
+    checkExactBound("local", Timestamp.valueOf(LOCAL_NOON), "TIMESTAMPTZ");
+    checkExactBound("zoned", Timestamp.from(NOON), "TIMESTAMP");
+    assertThat(
+            findIds(
+                "id = 1 AND local::TIMESTAMPTZ = coalesce(?, now()) AND zoned::TIMESTAMP = coalesce(?, now())",
+                Timestamp.from(NOON),
+                Timestamp.valueOf(LOCAL_NOON)))
+        .containsExactly("1");
+  }
+
+  @Test
+  void refusesToDropAPartOfATimestampForAJavaTimeClass() throws SQLException {
+    try (Connection connection = openConnection()) {
+      ResultSet row =
+          readFirstRow(connection, "SELECT local, day::TIMESTAMP FROM times WHERE id = 1");
+      assertThatThrownBy(() -> row.getObject(1, LocalDate.class))
+          .isInstanceOf(SQLDataException.class);
+      assertThatThrownBy(() -> row.getObject(1, LocalTime.class))
+          .isInstanceOf(SQLDataException.class);
+      assertThat(row.getObject(2, LocalDate.class)).isEqualTo("2027-07-01");
+      assertThat(row.getDate(1)).hasToString("2027-07-01");
+    }
+  }
+
+  @Test
+  void acceptsEveryFractionOfAnAmbiguousTimestampInUtc() throws SQLException {
+    setJvmZone("UTC");
+    for (int nanos : List.of(0, 100_000_000, 190_000_000, 190_010_000)) {
+      Instant time = Instant.parse("2027-07-03T00:00:00Z").plusNanos(nanos);
+      assertThat(findIds("id = 1 AND zoned < ? - INTERVAL 1 DAY", Timestamp.from(time)))
+          .containsExactly("1");
+    }
+  }
+
   @Test
   void resolvesTimestampByItsUseOrRefusesIt() throws SQLException {
     setJvmZone("Europe/Berlin");

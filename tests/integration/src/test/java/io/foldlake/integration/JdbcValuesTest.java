@@ -225,6 +225,7 @@ class JdbcValuesTest extends JdbcClusterTest {
     a.range, b.range FROM {oj range(5) a LEFT OUTER JOIN range(1) b ON a.range = b.range} ORDER BY 1 {limit 1 offset 2} => 2, null
     {d: 1}, {'fn': {fn ABS(-2)}}, MAP {'t': 3}, {fn : 4} => {"d":1}, {"fn":2}, {"t":3}, {"fn":4}
     '{fn ?', $a$ ?{d '$a$, e'\\'?', /* ? /* ( */ ? */ 1 AS "?(" -- ?{ => {fn ?,  ?{d ', '?, 1
+    {fn ATAN2(1, 0)}, {fn ATAN2(0, 1)} = pi() / 2 => 0.0, true
     {fn LOG({fn EXP(2)})}, {fn LOG10(100)}, {fn TRUNCATE(-1.29, 1)}, {fn MOD(7, 3)}, {fn RAND()} < 1 => 2.0, 2.0, -1.2, 1, true
     {fn CONCAT('a', NULL)}, {fn UCASE({fn CONCAT('a', ',b')})}, {fn LENGTH('ab  ')}, {fn OCTET_LENGTH('é')} => null, A,B, 2, 2
     {fn LOCATE('b', 'abab')}, {fn LOCATE('b', 'abab', 3)}, {fn LOCATE('x', 'abab', 3)}, {fn POSITION('b' IN 'ab')} => 2, 4, 0, 2

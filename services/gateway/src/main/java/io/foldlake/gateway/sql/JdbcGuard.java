@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * every statement. So the prepared statements of all those clients are guarded. The driver sends
  * the unknown properties of its URL as headers.
  *
- * @param isJvmInUtc whether the URL has {@code jvmTimeZone=UTC}
+ * @param isJvmInUtc whether the URL has {@code jvmTimeZone=UTC}, and no other {@code timeZone}
  * @param hasShortParameters whether the URL has {@code shortParameters=true}
  */
 record JdbcGuard(boolean isJvmInUtc, boolean hasShortParameters) {
@@ -41,8 +41,9 @@ record JdbcGuard(boolean isJvmInUtc, boolean hasShortParameters) {
         || getHeader(headers, "arrow-vectors").equalsIgnoreCase("true")) {
       return null;
     }
+    String driverZone = getHeader(headers, "timezone");
     return new JdbcGuard(
-        isUtc(getHeader(headers, "jvmtimezone")),
+        isUtc(getHeader(headers, "jvmtimezone")) && (driverZone.isEmpty() || isUtc(driverZone)),
         getHeader(headers, "shortparameters").equalsIgnoreCase("true"));
   }
 
@@ -87,7 +88,7 @@ record JdbcGuard(boolean isJvmInUtc, boolean hasShortParameters) {
     if (!isJvmInUtc) {
       throw createRefusal(
           "shifts " + subject + " by the offset of its JVM's time zone",
-          "start the JVM with -Duser.timezone=UTC and add jvmTimeZone=UTC to the URL");
+          "start the JVM with -Duser.timezone=UTC, set no other timeZone, and add jvmTimeZone=UTC to the URL");
     }
   }
 
