@@ -33,7 +33,7 @@ public final class CommitterChoice {
   /** Returns whether {@code nodeId} is draining, and another worker can take its table. */
   static boolean shouldHandOver(ClusterView view, String tableId, String nodeId) {
     NodeInfo node = view.nodes().get(nodeId);
-    return node != null && node.isDraining() && findPreferredNode(view, tableId) != null;
+    return node != null && node.isDraining() && findUndrainedNode(view, tableId) != null;
   }
 
   private static @Nullable NodeInfo findLiveWorker(ClusterView view, @Nullable String nodeId) {
@@ -41,7 +41,18 @@ public final class CommitterChoice {
     return node != null && node.roles().contains(NodeRole.WORKER) ? node : null;
   }
 
+  /** A draining worker is chosen only if no other is alive. */
   private static @Nullable String findPreferredNode(ClusterView view, String tableId) {
+    String nodeId = findUndrainedNode(view, tableId);
+    return nodeId != null
+        ? nodeId
+        : OwnerPlacement.rankAllWorkers(view, tableId).stream()
+            .filter(view::isAlive)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private static @Nullable String findUndrainedNode(ClusterView view, String tableId) {
     return OwnerPlacement.rankCommitters(view, tableId).stream()
         .filter(view::isAlive)
         .findFirst()

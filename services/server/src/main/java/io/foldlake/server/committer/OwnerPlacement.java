@@ -65,7 +65,7 @@ final class OwnerPlacement {
     List<String> workers = rankWorkers(view, tableId);
     int reservedCount = selectReservedCoordinators(view, workers, bucketCount).size() + 2;
     return canReserveWorkers(reservedCount, workers.size(), bucketCount)
-        ? rankNodes(view, tableId, node -> node.roles().contains(NodeRole.WORKER)).stream()
+        ? rankAllWorkers(view, tableId).stream()
             .filter(nodeId -> !nodeId.equals(committerNodeId) && !isCoordinator(view, nodeId))
             .findFirst()
             .orElse(null)
@@ -102,6 +102,11 @@ final class OwnerPlacement {
    */
   static List<String> rankWorkers(ClusterView view, String tableId) {
     return rankNodes(view, tableId, NodeRole.WORKER);
+  }
+
+  /** As {@link #rankWorkers}, with the draining ones. */
+  static List<String> rankAllWorkers(ClusterView view, String tableId) {
+    return rankNodes(view, tableId, node -> node.roles().contains(NodeRole.WORKER));
   }
 
   static List<String> rankNodes(ClusterView view, String tableId, NodeRole role) {

@@ -15,9 +15,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that hand over their work before they stop. */
 class PlannedStopScenarioTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsWhileEveryLiveWorkerIsDraining(boolean losesCommitter) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          SimulatedNode committer = scenario.findCommitter();
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            if (!losesCommitter || !node.equals(committer)) {
+              scenario.callCoordinator(
+                  (coordinator, _) -> coordinator.setNodeDraining(node.getNodeId(), true));
+            }
+          }
+          if (losesCommitter) {
+            committer.crashNode(false, Duration.ofSeconds(30));
+          }
+          scenario.sleepSeconds(5);
+
+          assertThat(scenario.tryCommit(scenario.findOtherNode(committer), put(1, "later")))
+              .isTrue();
+          RecoverySteps.createTable(scenario, "other");
+          assertThat(RecoverySteps.scanTable(scenario, "other")).containsOnlyKeys(1L);
+          scenario.sleepSeconds(30);
+        });
+  }
+
   /** Commits without a writer id through all running gateways in turn, until {@code task} ends. */
   private static Duration measureLongestCommitGap(Scenario scenario, CompletableFuture<?> task) {
     EventLoop loop = scenario.cluster.getLoop();
