@@ -440,8 +440,9 @@ public final class CoordinatorService implements AutoCloseable {
   }
 
   private void removeMember(ClusterView view, NodeInfo node) {
-    // A replacement with another node id can have taken over the address.
+    // A coordinator with another node id can have taken over the address.
     if (view.nodes().values().stream()
+        .filter(other -> other.roles().contains(NodeRole.COORDINATOR))
         .noneMatch(other -> !other.equals(node) && other.address().equals(node.address()))) {
       log.removeMember(node.address());
     }

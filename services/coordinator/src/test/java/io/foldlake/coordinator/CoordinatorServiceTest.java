@@ -8,6 +8,7 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.state.Command;
 import io.foldlake.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -249,6 +250,17 @@ class CoordinatorServiceTest {
     startNode("n0", NodeRole.WORKER).close();
     waitUntil("n0 is suspected", () -> !client.getClusterStatus().view().isAlive("n0"));
     assertThat(startDuplicate("n0").awaitRegistration(Duration.ofSeconds(30))).isTrue();
+    assertThat(client.getClusterStatus().members()).containsOnlyKeys(ADDRESSES);
+  }
+
+  @Test
+  void removesTheMemberOfANodeWhoseAddressAnotherRoleHasTaken() {
+    var _ = group.addMember("n0:1");
+    startNode("n0", NodeRole.COORDINATOR).close();
+    client.submitCommand(
+        new Command.RegisterNode(
+            new NodeInfo("n1", "n0:1", null, List.of(NodeRole.STORAGE), "n1", false), null));
+    client.removeNode("n0");
     assertThat(client.getClusterStatus().members()).containsOnlyKeys(ADDRESSES);
   }
 

@@ -265,7 +265,7 @@ public final class ClusterInspector {
         : view.placement().replicaCount();
   }
 
-  private static List<ClusterReport.Node> describeNodes(
+  static List<ClusterReport.Node> describeNodes(
       ClusterView view,
       Map<String, StorageStatus> storage,
       Map<String, NodeVersion> versions,
@@ -281,7 +281,7 @@ public final class ClusterInspector {
                 node.isDraining(),
                 storage.get(node.nodeId()),
                 versions.get(node.nodeId()),
-                node.roles().contains(NodeRole.COORDINATOR) ? members.get(node.address()) : null))
+                members.get(node.address())))
         .toList();
   }
 

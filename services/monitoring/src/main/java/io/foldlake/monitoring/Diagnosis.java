@@ -132,12 +132,29 @@ final class Diagnosis {
 
   private void checkCoordinators() {
     List<String> inactiveIds =
-        listNodeIds(node -> node.isAlive() && node.member() == MemberState.INACTIVE);
+        listNodeIds(node ->
+            node.isAlive()
+                && node.member() == MemberState.INACTIVE
+                && node.roles().contains(NodeRole.COORDINATOR));
     if (!inactiveIds.isEmpty()) {
       addProblem(
           Code.COORDINATOR_INACTIVE,
           describeNodes(inactiveIds, "running, but not storing the coordinator's log") + ".",
           "The node's log gives the cause: a disk that has failed, is full or stalls, or a member that it waits for. It rejoins by itself afterwards.");
+    }
+    List<String> formerIds =
+        listNodeIds(node ->
+            node.isAlive()
+                && node.member() != null
+                && !node.roles().contains(NodeRole.COORDINATOR));
+    if (!formerIds.isEmpty()) {
+      addProblem(
+          Code.COORDINATOR_INACTIVE,
+          describeNodes(
+                  formerIds,
+                  "without the coordinator role, but at the address of a member of that group")
+              + ".",
+          "The member counts as down. Give the node that role again, or stop it and run cluster remove for the coordinator that had the address.");
     }
     List<String> outsideIds =
         listNodeIds(node ->
@@ -156,7 +173,11 @@ final class Diagnosis {
             .distinct()
             .count();
     int activeCount =
-        listNodeIds(node -> node.isAlive() && node.member() == MemberState.ACTIVE).size();
+        listNodeIds(node ->
+                node.isAlive()
+                    && node.member() == MemberState.ACTIVE
+                    && node.roles().contains(NodeRole.COORDINATOR))
+            .size();
     if (memberCount > 1 && activeCount <= memberCount / 2 + 1) {
       addProblem(
           Code.QUORUM_AT_RISK,

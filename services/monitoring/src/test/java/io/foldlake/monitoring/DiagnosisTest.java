@@ -3,18 +3,24 @@ package io.foldlake.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.monitoring.Problem.Code;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -362,6 +368,25 @@ class DiagnosisTest {
   void runningMemberWithAFailedLogDoesNotCountForTheQuorum() {
     nodes.set(2, createCoordinator(2, MemberState.INACTIVE));
     assertThat(findCodes()).containsExactly(Code.COORDINATOR_INACTIVE, Code.QUORUM_AT_RISK);
+  }
+
+  @Test
+  void memberWhoseNodeHasLostTheCoordinatorRoleCountsAsDown() {
+    SortedMap<String, NodeInfo> infos = new TreeMap<>();
+    Map<String, MemberState> members = new TreeMap<>();
+    for (int index = 0; index < 5; index++) {
+      List<NodeRole> roles = index < 3 ? List.of(NodeRole.values()) : List.of(NodeRole.WORKER);
+      infos.put(
+          "n" + index, new NodeInfo("n" + index, "host:" + index, null, roles, "rack", false));
+      members.put("host:" + index, index < 3 ? MemberState.ACTIVE : MemberState.INACTIVE);
+    }
+    var view =
+        new ClusterView(
+            infos, new TreeSet<>(), PlacementMap.createEmpty(3), new TreeMap<>(), ClockSteps.NONE);
+    nodes.addAll(ClusterInspector.describeNodes(view, Map.of(), Map.of(), members).subList(3, 5));
+
+    assertThat(findCodes()).containsExactly(Code.COORDINATOR_INACTIVE, Code.QUORUM_AT_RISK);
+    assertThat(findProblems().getLast().message()).startsWith("Only 3 of 5 coordinators");
   }
 
   @Test
