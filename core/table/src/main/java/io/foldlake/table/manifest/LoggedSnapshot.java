@@ -149,6 +149,13 @@ final class LoggedSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean retainsWriterAt(String writerId, long laterMillis) {
+    long cutoffMillis =
+        getDefinition().getWriterCutoffMillis(Math.max(timestampMillis, laterMillis));
+    return !writerHistory.findCommits(this, writerId, 1, cutoffMillis).isEmpty();
+  }
+
+  @Override
   public List<String> listWriterIds(String afterWriterId, int maxCount) {
     return writerHistory.listWriterIds(this, afterWriterId, maxCount);
   }

@@ -65,7 +65,11 @@ final class WriterHistory {
 
   /** Returns the last {@code maxCount} retained commits of the writer, oldest first. */
   List<WriterCommit> findCommits(LoggedSnapshot snapshot, String writerId, int maxCount) {
-    long cutoffMillis = snapshot.getWriterCutoffMillis();
+    return findCommits(snapshot, writerId, maxCount, snapshot.getWriterCutoffMillis());
+  }
+
+  List<WriterCommit> findCommits(
+      LoggedSnapshot snapshot, String writerId, int maxCount, long cutoffMillis) {
     List<WriterCommit> newestFirst = new ArrayList<>();
     for (ChainLink link : snapshot.chain.reversed()) {
       if (isComplete(newestFirst, maxCount)) {

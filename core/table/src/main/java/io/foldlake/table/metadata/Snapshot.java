@@ -47,6 +47,9 @@ public interface Snapshot {
    */
   List<WriterCommit> getWriterCommits(String writerId);
 
+  /** Returns whether a snapshot of {@code timestampMillis} would retain a commit of the writer. */
+  boolean retainsWriterAt(String writerId, long timestampMillis);
+
   /**
    * Returns the first {@code maxCount} writer ids after {@code afterWriterId}, in order. They can
    * include writers whose commits have all expired. Can block on reads.

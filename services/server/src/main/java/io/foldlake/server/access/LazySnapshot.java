@@ -88,6 +88,11 @@ final class LazySnapshot implements Snapshot {
   }
 
   @Override
+  public boolean retainsWriterAt(String writerId, long timestampMillis) {
+    return loadSnapshot().retainsWriterAt(writerId, timestampMillis);
+  }
+
+  @Override
   public List<WriterCommit> getWriterCommits(String writerId) {
     return loadSnapshot().getWriterCommits(writerId);
   }

@@ -94,7 +94,8 @@ final class CommitGroup {
       RetryGate retryGate,
       TableState state,
       long renameCount,
-      long nowNanos) {}
+      long nowNanos,
+      long clusterTimeMillis) {}
 
   CommitGroup(String tableName, Snapshot base, Limits limits, List<PendingCommit> pendingCommits) {
     this.tableName = tableName;
@@ -106,6 +107,7 @@ final class CommitGroup {
       String writerId = commit.getDescriptor().writerId();
       if (commit.isInRound() && writerId != null) {
         lastCommitByWriter.merge(writerId, commit, BinaryOperator.maxBy(SEQUENCE_ORDER));
+        forgetExpiredWriter(commit, writerId);
       }
     }
     for (PendingCommit commit : pendingCommits) {
@@ -268,6 +270,19 @@ final class CommitGroup {
     return baseCommitByWriter.computeIfAbsent(writerId, base::getLastWriterCommit);
   }
 
+  /**
+   * Lets a writer start again at sequence 1 after {@code writer_retention}, although the base has
+   * no later timestamp than its commits. The snapshot of the group will not have them.
+   */
+  private void forgetExpiredWriter(PendingCommit commit, String writerId) {
+    if (commit.getDescriptor().sequence() == 1
+        && !commit.getDescriptor().isTakeover()
+        && findBaseCommit(writerId).isPresent()
+        && !base.retainsWriterAt(writerId, limits.clusterTimeMillis())) {
+      baseCommitByWriter.put(writerId, Optional.empty());
+    }
+  }
+
   private long getBaseEpoch(String writerId) {
     return findBaseCommit(writerId).map(WriterCommit::writerEpoch).orElse(0L);
   }
@@ -297,6 +312,9 @@ final class CommitGroup {
   private void sequenceCommit(PendingCommit commit, String writerId) {
     CommitterProtocol.CommitDescriptor descriptor = commit.getDescriptor();
     PendingCommit admitted = lastCommitByWriter.get(writerId);
+    if (admitted == null) {
+      forgetExpiredWriter(commit, writerId);
+    }
     boolean isFenced =
         commit.conflictsWithEpoch(getBaseEpoch(writerId))
             || canBeFromFormerInstance(descriptor, writerId);

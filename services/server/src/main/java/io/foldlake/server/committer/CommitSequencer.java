@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,10 @@ final class CommitSequencer {
 
   /** What a sequencer needs of its node. */
   record Environment(
-      Predicate<String> isNodeSuspected, BooleanSupplier hasDiskSpace, Runnable sendOutcomes) {}
+      Predicate<String> isNodeSuspected,
+      BooleanSupplier hasDiskSpace,
+      LongSupplier getClusterTimeMillis,
+      Runnable sendOutcomes) {}
 
   CommitSequencer(
       Scheduler scheduler,
@@ -241,7 +245,8 @@ final class CommitSequencer {
         retryGate,
         term.getLatestState(),
         checkedRenameCount,
-        closeNanos);
+        closeNanos,
+        environment.getClusterTimeMillis().getAsLong());
   }
 
   /** Ends the round of a group. Its unresolved commits stay pending. */

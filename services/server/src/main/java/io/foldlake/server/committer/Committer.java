@@ -94,7 +94,10 @@ final class Committer {
             scheduler,
             term,
             new CommitSequencer.Environment(
-                context::isSuspected, context.store()::hasSpaceForCommits, sessions::answerPolls),
+                context::isSuspected,
+                context.store()::hasSpaceForCommits,
+                context.membership()::getClusterTimeMillis,
+                sessions::answerPolls),
             head,
             settings);
     pipeline = new PreparePipeline(context, counters, term, assignment);

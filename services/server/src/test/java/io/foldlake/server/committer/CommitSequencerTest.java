@@ -30,7 +30,8 @@ class CommitSequencerTest {
       new CommitSequencer(
           table.clock.createScheduler(),
           table.term,
-          new CommitSequencer.Environment(suspectedNodeIds::contains, () -> hasDiskSpace, () -> {}),
+          new CommitSequencer.Environment(
+              suspectedNodeIds::contains, () -> hasDiskSpace, () -> 0, () -> {}),
           table.head,
           ServerSettings.createDefault(1L << 30, 2));
 

@@ -24,6 +24,26 @@ import org.junit.jupiter.api.Test;
 /** The rules that apply each commit at most once. */
 class SequenceScenarioTest {
   @Test
+  void writerStartsAgainAfterItsRetentionOnAnOtherwiseIdleTable() {
+    runScenario(
+        Map.of("writer_retention", "20s"),
+        scenario -> {
+          scenario.commitSequence(1, put(1, "a"));
+          scenario.commitSequence(2, put(1, "b"));
+          scenario.sleepSeconds(15);
+          assertThat(scenario.commitSequence(1, put(1, "a")).isDuplicate()).isTrue();
+          scenario.sleepSeconds(6);
+
+          assertThat(scenario.commitSequence(1, put(1, "a")).isDuplicate()).isFalse();
+          assertThat(scenario.commitSequence(1, put(1, "a")).isDuplicate()).isTrue();
+          assertThat(scenario.commitSequence(2, put(1, "c")).isDuplicate()).isFalse();
+          assertThat(scenario.readChanges())
+              .filteredOn(change -> change.startsWith("+"))
+              .containsExactly("+I 1=a", "+U 1=b", "+U 1=a", "+U 1=c");
+        });
+  }
+
+  @Test
   void appliesDuplicatedSubmissionOnce() {
     runScenario(
         Map.of(),
