@@ -275,8 +275,6 @@ final class AggregateRewriter {
 
   /** Returns a call with the FILTER clause of {@code original}. */
   private static JsonNode createCall(ObjectNode original, String name, JsonNode argument) {
-    ObjectNode call = original.deepCopy();
-    SyntaxTrees.replaceCall(call, name, List.of(argument));
-    return call;
+    return SyntaxTrees.createCall(original, name, List.of(argument));
   }
 }

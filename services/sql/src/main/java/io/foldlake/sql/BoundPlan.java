@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads the typed, unoptimized plan that DuckDB's {@code json_serialize_plan} returns. */
@@ -25,6 +26,12 @@ final class BoundPlan {
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
           .build();
+
+  private static final String DIGEST_FIELD = "digest";
+  private static final long DIGEST_FACTOR = 0x9E3779B97F4A7C15L;
+
+  /** DuckDB writes a NaN constant in a spelling of its own. */
+  private static final String NAN_FIELD = "\"value\":NAN";
 
   private BoundPlan() {}
 
@@ -43,7 +50,7 @@ final class BoundPlan {
                 .getFirst()
                 .getFirst());
     Execution.getCurrentExecution().checkNotFailed();
-    try (JsonParser parser = JSON.createParser(text)) {
+    try (JsonParser parser = JSON.createParser(text.replace(NAN_FIELD, "\"value\":NaN"))) {
       JsonNode root = parseObjects(parser, visitor);
       StatementGuard.checkAllocationError(root);
       if (!root.has("plans")) {
@@ -69,6 +76,9 @@ final class BoundPlan {
       if (token.isStructEnd()) {
         if (ancestors.pop() instanceof ObjectNode object) {
           visitor.accept(object);
+          if (object.has("expression_class")) {
+            object.put(DIGEST_FIELD, computeDigest(object));
+          }
           if (object.has("expression_class") && !isCast(object)) {
             object.remove("children");
           }
@@ -91,6 +101,27 @@ final class BoundPlan {
       }
     }
     return roots.path(0);
+  }
+
+  private static long computeDigest(JsonNode node) {
+    if (node.has(DIGEST_FIELD)) {
+      return getDigest(node);
+    }
+    long digest = node.asText().hashCode();
+    for (Map.Entry<String, JsonNode> field : node.properties()) {
+      if (!field.getKey().equals("alias") && !field.getKey().startsWith("query_location")) {
+        digest = Long.rotateLeft(digest * DIGEST_FACTOR, 29) + computeDigest(field.getValue());
+      }
+    }
+    for (int index = 0; node.isArray() && index < node.size(); index++) {
+      digest = Long.rotateLeft(digest * DIGEST_FACTOR, 29) + computeDigest(node.get(index));
+    }
+    return digest;
+  }
+
+  /** Returns a hash of a visited expression, with its children but without names and locations. */
+  static long getDigest(JsonNode expression) {
+    return expression.path(DIGEST_FIELD).asLong();
   }
 
   static boolean isCast(JsonNode expression) {

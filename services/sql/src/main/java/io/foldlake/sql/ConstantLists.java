@@ -37,14 +37,7 @@ final class ConstantLists {
    * #RETAINED_ITEM_COUNT} to the first item that is no constant.
    */
   static List<String> shortenLists(Session session, String query) {
-    List<String> tokens = new ArrayList<>();
-    for (String token : session.splitTokens(query)) {
-      if (!StatementGuard.isBlank(token)) {
-        tokens.add(token);
-      } else if (!tokens.isEmpty()) {
-        tokens.add(tokens.removeLast() + "\n");
-      }
-    }
+    List<String> tokens = removeComments(session, query);
     if (tokens.size() < RETAINED_ITEM_COUNT) {
       return tokens;
     }
@@ -70,8 +63,21 @@ final class ConstantLists {
     return output;
   }
 
+  /** Returns the tokens of {@code query} without comments. */
+  static List<String> removeComments(Session session, String query) {
+    List<String> tokens = new ArrayList<>();
+    for (String token : session.splitTokens(query)) {
+      if (!StatementGuard.isBlank(token)) {
+        tokens.add(token);
+      } else if (!tokens.isEmpty()) {
+        tokens.add(tokens.removeLast() + "\n");
+      }
+    }
+    return tokens;
+  }
+
   /** Copies the leading constants that a comma follows, and returns the index after them. */
-  private static int copyConstants(
+  static int copyConstants(
       List<String> tokens, List<String> words, int startIndex, List<String> output) {
     Set<String> shapes = new HashSet<>();
     var shape = new StringBuilder();

@@ -18,7 +18,7 @@ final class CorrectionMacros {
           "regexp_matches",
           _ -> formatRegexpMatches(),
           "json_merge_patch",
-          CorrectionMacros::formatMergePatch,
+          call -> List.of(formatMergePatch(call.path("children").size())),
           "list_select",
           call -> formatSelection(call, "index_list"),
           "array_select",
@@ -30,16 +30,10 @@ final class CorrectionMacros {
           "list_zip",
           CorrectionMacros::formatZip,
           "array_zip",
-          CorrectionMacros::formatZip,
-          "least",
-          call -> formatExtreme(call, "list_min"),
-          "greatest",
-          call -> formatExtreme(call, "list_max"));
+          CorrectionMacros::formatZip);
 
-  private static final Set<String> EXTREME_NAMES = Set.of("least", "greatest");
-
-  /** DuckDB's {@code least} and {@code greatest} compare the stored parts of these types. */
-  private static final Set<String> NORMALIZED_TYPES = Set.of("INTERVAL", "TIME WITH TIME ZONE");
+  private static final Set<String> VARIADIC_NAMES =
+      Set.of("json_merge_patch", "list_zip", "array_zip");
 
   /** Found by their tokens, since a plan lacks a constant call that is another's argument. */
   private static final Set<String> NORMALIZATION_NAMES = Set.of("strip_accents", "nfc_normalize");
@@ -71,25 +65,44 @@ final class CorrectionMacros {
       return;
     }
     overloadsByName.computeIfAbsent(name, _ -> new HashSet<>()).addAll(formatter.apply(node));
-    if (canBeWrong(name, node)) {
+    if (canBeWrong(node)) {
       defectiveNames.add(name);
     }
   }
 
-  private static boolean canBeWrong(String name, JsonNode call) {
-    String returnType = call.at("/return_type/id").asText();
-    return EXTREME_NAMES.contains(name)
-        ? NORMALIZED_TYPES.contains(returnType)
-        : !returnType.equals("LIST")
-            || call.path("children").valueStream().anyMatch(CorrectionMacros::containsStruct);
+  private static boolean canBeWrong(JsonNode call) {
+    return !call.at("/return_type/id").asText().equals("LIST")
+        || call.path("children").valueStream().anyMatch(CorrectionMacros::containsStruct);
+  }
+
+  /** Adds the overload for a call in a syntax tree, since a plan lacks the calls of constants. */
+  private void recordFoldedCall(JsonNode call) {
+    String name = SyntaxTrees.getFunctionName(call);
+    Set<String> overloads = overloadsByName.get(name);
+    if (overloads == null || !VARIADIC_NAMES.contains(name)) {
+      return;
+    }
+    int argumentCount = call.path("arguments").size();
+    String parameters = formatParameters(argumentCount);
+    if (overloads.stream().noneMatch(overload -> overload.startsWith("(" + parameters + ")"))) {
+      overloads.add(
+          name.equals("json_merge_patch")
+              ? formatMergePatch(argumentCount)
+              : "(%1$s) AS system.main.list_zip(%1$s)".formatted(parameters));
+    }
   }
 
   private static boolean containsStruct(JsonNode argument) {
     return BoundPlan.getType(argument).findValue("child_types") != null;
   }
 
-  void createMacros(Session session) {
+  /** Creates the macros for the query of {@code tokens}. */
+  void createMacros(Session session, List<String> tokens) {
     overloadsByName.keySet().retainAll(defectiveNames);
+    if (overloadsByName.keySet().stream().anyMatch(VARIADIC_NAMES::contains)) {
+      SyntaxTrees.visitObjects(
+          StatementGuard.parseQueries(session, String.join("", tokens)), this::recordFoldedCall);
+    }
     overloadsByName.forEach((name, overloads) ->
         session.executeCommand("CREATE TEMPORARY MACRO " + name + String.join(", ", overloads)));
   }
@@ -115,11 +128,10 @@ final class CorrectionMacros {
    * RFC 7396 replaces a target that is no object with an empty object, whereas DuckDB returns the
    * patch with its nulls. An empty patch before each patch makes that replacement.
    */
-  private static List<String> formatMergePatch(JsonNode call) {
-    List<String> names = listParameterNames(call, "json");
-    return List.of(
-        "(%s) AS system.main.json_merge_patch(%s)"
-            .formatted(String.join(", ", names), String.join(", '{}', ", names)));
+  private static String formatMergePatch(int argumentCount) {
+    String parameters = formatParameters(argumentCount);
+    return "(%s) AS system.main.json_merge_patch(%s)"
+        .formatted(parameters, parameters.replace(", ", ", '{}', "));
   }
 
   /**
@@ -135,19 +147,6 @@ final class CorrectionMacros {
         .formatted(functionName);
   }
 
-  private static List<String> formatExtreme(JsonNode call, String listFunctionName) {
-    return List.of(
-        """
-        (%1$s) AS CASE WHEN typeof(system.main.%2$s(%1$s)) IN ('%4$s')
-          THEN %3$s([%1$s]) ELSE system.main.%2$s(%1$s) END\
-        """
-            .formatted(
-                String.join(", ", listParameterNames(call, "value")),
-                BoundPlan.getFunctionName(call),
-                listFunctionName,
-                String.join("', '", NORMALIZED_TYPES)));
-  }
-
   private static List<String> formatSelection(JsonNode call, String selectorName) {
     return List.of(
         "(value_list, %1$s) AS list_transform(system.main.%2$s(value_list, %1$s), lambda __element: %3$s)"
@@ -160,7 +159,7 @@ final class CorrectionMacros {
     return List.of(
         "(%1$s) AS list_transform(system.main.list_zip(%1$s), lambda __row: row(%2$s))"
             .formatted(
-                String.join(", ", listParameterNames(call, "list")),
+                formatParameters(call.path("children").size()),
                 IntStream.rangeClosed(1, fieldCount)
                     .mapToObj(number -> formatNullPropagation("__row[" + number + "]"))
                     .collect(Collectors.joining(", "))));
@@ -174,9 +173,9 @@ final class CorrectionMacros {
     return "CASE WHEN %1$s IS NOT NULL THEN %1$s END".formatted(value);
   }
 
-  private static List<String> listParameterNames(JsonNode call, String prefix) {
-    return IntStream.rangeClosed(1, call.path("children").size())
-        .mapToObj(number -> prefix + number)
-        .toList();
+  private static String formatParameters(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> "value" + number)
+        .collect(Collectors.joining(", "));
   }
 }

@@ -63,6 +63,12 @@ final class Database {
     try (Session session = openSession(1)) {
       TableCallbacks.registerFunctions(session.getConnection());
       ZonedNanosecondCasts.registerCasts(session.getConnection());
+      NanosecondCasts.registerCasts(session.getConnection());
+      DoubleRounding.registerFunctions(session.getConnection());
+      DecimalText.registerFunction(session.getConnection());
+      ZonedSeriesGuard.registerFunction(session.getConnection());
+      ZonedHours.registerFunction(session.getConnection());
+      TypeProbe.registerFunction(session.getConnection());
       ZonedIntervalOperators.registerOperators(session.getConnection());
       OptimizerSettings.restrictRules(session);
       session.executeCommand(

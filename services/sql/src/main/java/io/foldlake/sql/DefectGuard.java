@@ -49,10 +49,6 @@ final class DefectGuard {
               "use only one of them",
               List.of(GroupingDefects::groupsByPositionAndAlias)),
           new Defect(
-              "two spellings of one column in GROUPING SETS, ROLLUP or CUBE",
-              "use only its position, its alias or its expression",
-              List.of(GroupingDefects::hasTwoSpellingsInSets)),
-          new Defect(
               "a reference to an alias or lambda parameter that is a number below the count of GROUP BY terms",
               "rename it",
               List.of(GroupingDefects::hasNameOfGroupIndex)),
@@ -173,17 +169,6 @@ final class DefectGuard {
             .map(argument -> BoundPlan.getType(argument).at("/type_info/collation").asText())
             .anyMatch(IS_FOLDING_COLLATION)) {
       throw createError(IGNORED_COLLATION.construct(), IGNORED_COLLATION.remedy());
-    }
-  }
-
-  /** Throws INVALID_ARGUMENT for a call in a {@link BoundPlan} that compares intervals by parts. */
-  static void checkIntervalCall(JsonNode node) {
-    String name = BoundPlan.getFunctionName(node);
-    JsonNode arguments = node.path("children");
-    if ((name.equals("min") || name.equals("max"))
-        && arguments.size() == 2
-        && BoundPlan.getType(arguments.path(0)).path("id").asText().equals("INTERVAL")) {
-      throw createError("min(x, n) or max(x, n) of intervals", "use list(x ORDER BY x)[:n]");
     }
   }
 

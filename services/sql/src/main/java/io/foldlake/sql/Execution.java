@@ -163,7 +163,7 @@ final class Execution {
     if (!isSchemaOnly()) {
       QueryTime.fixTime(this, opened, statement, values);
     }
-    ComparedStrings.Rewrite rewrite = ComparedStrings.addCasts(opened, statement, values);
+    ComparedStrings.Rewrite rewrite = correctStatement(opened, statement, values);
     List<List<String>> namedColumns =
         rewrite.namingStatement().equals(rewrite.statement())
             ? List.of()
@@ -171,7 +171,6 @@ final class Execution {
                     () -> ResultCasts.describeColumns(opened, rewrite.namingStatement(), values))
                 .orElse(List.of());
     if (!isSchemaOnly()) {
-      PlanGuard.admitPlan(opened, rewrite.statement(), values);
       DateTruncMacros.createMacros(opened, rewrite.statement(), isUtc);
     }
     try (Session.Result result = startStatement(opened, rewrite.statement(), values)) {
@@ -190,6 +189,29 @@ final class Execution {
       }
       return new ProcessMessage.Completion(uses);
     }
+  }
+
+  /** Corrects a statement, and admits its plan unless only the schema is asked for. */
+  private ComparedStrings.Rewrite correctStatement(
+      Session opened, String statement, List<QueryParameter> values) {
+    if (!StatementCorrections.isCandidate(statement, values, isUtc)) {
+      ComparedStrings.Rewrite rewrite = ComparedStrings.addCasts(opened, statement, values);
+      if (isSchemaOnly()) {
+        return rewrite;
+      }
+      PlanGuard guard = PlanGuard.inspectPlan(opened, rewrite.statement(), values);
+      if (!guard.needsCorrections()) {
+        guard.admitPlan();
+        return rewrite;
+      }
+    }
+    ComparedStrings.Rewrite rewrite =
+        ComparedStrings.addCasts(
+            opened, StatementCorrections.correctStatement(opened, statement, values), values);
+    if (!isSchemaOnly()) {
+      PlanGuard.inspectPlan(opened, rewrite.statement(), values).admitPlan();
+    }
+    return rewrite;
   }
 
   /** Returns {@code schema} unchanged unless {@code columns} describes each of its fields. */

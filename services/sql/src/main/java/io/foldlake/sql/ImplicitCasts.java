@@ -13,13 +13,42 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the casts in a {@link BoundPlan} that can round a string or a decimal. DuckDB converts a
- * string to the type that it is compared with, so {@code code = 2} would match {@code '1.5'}.
+ * Finds the casts in a {@link BoundPlan} that can change a value. DuckDB converts a string to the
+ * type that it is compared with, so {@code code = 2} would match {@code '1.5'}.
  */
 final class ImplicitCasts {
   private static final Set<String> STRING_TYPES = Set.of("ENUM", "VARCHAR");
   private static final Pattern ROUNDING_TYPE =
       Pattern.compile("\\w*INT|U?INTEGER|BIGNUM|DECIMAL.*|FLOAT|DOUBLE|DATE|TIME.*");
+
+  private static final String INTEGERS = "BOOLEAN|\\w*INT|U?INTEGER|BIGNUM";
+
+  /**
+   * The allow-list, as {@code SOURCE>TARGET}. Each conversion keeps its value or fails, except that
+   * a floating-point result is the nearest one, and functions take whole microseconds.
+   */
+  private static final Pattern LISTED_CONVERSION =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(" + INTEGERS + ")>(" + INTEGERS + "|DECIMAL|FLOAT|DOUBLE)",
+              "DECIMAL>(FLOAT|DOUBLE)",
+              "FLOAT>DOUBLE",
+              "DATE>TIMESTAMP.*",
+              "TIMESTAMP_S(EC)?>TIMESTAMP.*",
+              "TIMESTAMP_MS>TIMESTAMP(_NS|TZ_NS| WITH TIME ZONE)?",
+              "TIMESTAMP>TIMESTAMP(_NS|TZ_NS| WITH TIME ZONE)",
+              "TIMESTAMP_NS>TIMESTAMP(TZ_NS)?",
+              "TIMESTAMP WITH TIME ZONE>TIMESTAMPTZ_NS",
+              "TIME>TIME(_NS| WITH TIME ZONE)",
+              "UUID>BLOB",
+              // The parts of nested values are checked one by one.
+              "(LIST|ARRAY|MAP|STRUCT|TUPLE)>(LIST|ARRAY|MAP|STRUCT|TUPLE)",
+              // A condition, a text, or a value that keeps its type.
+              ".*>(BOOLEAN|VARCHAR|VARIANT|UNION)",
+              "(\"?NULL\"?|VARIANT|UNION)>.*",
+              // Strings have rules of their own.
+              "(VARCHAR|ENUM)>.*"));
 
   private ImplicitCasts() {}
 
@@ -44,49 +73,81 @@ final class ImplicitCasts {
     }
   }
 
-  /**
-   * Returns whether {@code node} can round a decimal. Where the common type of two decimals needs
-   * over 38 digits, as beside any sum, DuckDB drops fractional ones. It also casts a recursive term
-   * to the type of the first one, and the default of {@code lag} to that of its column.
-   */
-  static boolean isDecimalRounding(JsonNode node) {
+  /** Returns whether {@code node} is a cast that the allow-list of implicit casts lacks. */
+  static boolean isUnlistedCast(JsonNode node) {
     return isStrictCast(node)
         && hasConversion(
             BoundPlan.getType(getSource(node)),
             BoundPlan.getType(node),
-            ImplicitCasts::reducesScale)
-        && !isExactConstant(getSource(node), getScale(BoundPlan.getType(node)));
+            (source, target) -> !isListedConversion(source, target))
+        && !isExactNumber(getSource(node), BoundPlan.getType(node))
+        && !isGeneratedPercentage(node);
   }
 
   /** Throws INVALID_ARGUMENT for such a cast, in a plan that has no explicit one. */
-  static void refuseDecimalRounding(JsonNode node) {
-    if (isDecimalRounding(node)) {
+  static void refuseUnlistedCast(JsonNode node) {
+    JsonNode source = getSource(node);
+    // An implicit cast has the location of its source, unlike one that is written in a macro.
+    if (isUnlistedCast(node)
+        && (!source.has("query_location")
+            || TokenSpan.locateNode(node).equals(TokenSpan.locateNode(source)))) {
       throw FoldlakeException.invalidArgument(
           "a value of type=%s would be implicitly cast to type=%s, which rounds it; cast both operands"
-              + " to one type, as in sum(amount)::DECIMAL(38,6)",
-          listScalarTypes(BoundPlan.getType(getSource(node))).collect(Collectors.joining(",")),
+              + " to one type that holds their values, as in sum(amount)::DECIMAL(38,6)",
+          listScalarTypes(BoundPlan.getType(source)).collect(Collectors.joining(",")),
           listScalarTypes(BoundPlan.getType(node)).collect(Collectors.joining(",")));
     }
   }
 
-  private static boolean reducesScale(JsonNode source, JsonNode target) {
-    return target.path("id").asText().equals("DECIMAL") && getScale(source) > getScale(target);
+  /** Arithmetic on a FLOAT can round another number, but a comparison must not. */
+  static boolean isCastToFloat(JsonNode node) {
+    return BoundPlan.isCast(node)
+        && formatType(BoundPlan.getType(node)).equals("FLOAT")
+        && !BoundPlan.isConstant(getSource(node));
+  }
+
+  private static boolean isListedConversion(JsonNode source, JsonNode target) {
+    String sourceName = source.path("id").asText();
+    String targetName = target.path("id").asText();
+    if (sourceName.equals("DECIMAL") && targetName.equals("DECIMAL")) {
+      return getScale(source) <= getScale(target);
+    }
+    // In a row, a string literal has the type VARCHAR, to which the other rows' fields are cast.
+    if (sourceName.equals("TUPLE") && targetName.equals("TUPLE")) {
+      return !convertsString(/* source= */ target, /* target= */ source);
+    }
+    return sourceName.equals(targetName)
+        || LISTED_CONVERSION.matcher(sourceName + ">" + targetName).matches();
   }
 
   private static int getScale(JsonNode type) {
     return type.at("/type_info/scale").asInt();
   }
 
-  /** A plan has the unscaled value of a decimal constant of up to 18 digits as an integer. */
-  private static boolean isExactConstant(JsonNode expression, int scale) {
+  /** Returns whether {@code expression} is a number without more digits than {@code target}. */
+  private static boolean isExactNumber(JsonNode expression, JsonNode target) {
+    // INTERVAL n DAY casts the result of trunc.
+    if (BoundPlan.getFunctionName(expression).equals("trunc")) {
+      return !expression.has("query_location");
+    }
+    // A plan has the unscaled value of a decimal constant of up to 18 digits as an integer.
     String digits = expression.at("/value/value").asText();
     return BoundPlan.isConstant(expression)
-        && !digits.isEmpty()
-        && new BigDecimal(digits)
-                .movePointLeft(getScale(BoundPlan.getType(expression)))
-                .stripTrailingZeros()
-                .scale()
-            <= scale;
+        && (expression.at("/value/is_null").asBoolean()
+            || (formatType(BoundPlan.getType(expression)).matches("DECIMAL.*|DOUBLE")
+                && digits.matches("-?\\d+(\\.\\d+)?")
+                && new BigDecimal(digits)
+                        .movePointLeft(getScale(BoundPlan.getType(expression)))
+                        .stripTrailingZeros()
+                        .scale()
+                    <= getScale(target)));
+  }
+
+  /** SUMMARIZE rounds its share of nulls with a cast that is not in the statement. */
+  private static boolean isGeneratedPercentage(JsonNode cast) {
+    return !cast.has("query_location")
+        && SyntaxTrees.hasType(getSource(cast), "CASE_EXPR")
+        && formatType(BoundPlan.getType(cast)).equals("DECIMAL(9,2)");
   }
 
   /**

@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -14,24 +15,31 @@ final class PlanGuard {
   private static final Pattern UNNEST_TOKEN = Pattern.compile("(?i)\"?un(?:nest|list)\"?\\s*");
 
   private final CorrectionMacros macros = new CorrectionMacros();
-  private final ZonedSeriesGuard series = new ZonedSeriesGuard();
+  private final Session session;
+  private final List<String> probe;
+  private final byte[] probeBytes;
   private final boolean hasUnnest;
   private boolean hasStructUnnest;
   private boolean hasRoundingCast;
+  private boolean hasCastToFloat;
   private boolean allowsRangeJoins = true;
 
-  private PlanGuard(List<String> tokens) {
-    hasUnnest = tokens.stream().anyMatch(UNNEST_TOKEN.asMatchPredicate());
-    macros.recordTokens(tokens);
+  private PlanGuard(Session session, List<String> probe) {
+    this.session = session;
+    this.probe = probe;
+    probeBytes = String.join("", probe).getBytes(StandardCharsets.UTF_8);
+    hasUnnest = probe.stream().anyMatch(UNNEST_TOKEN.asMatchPredicate());
+    macros.recordTokens(probe);
   }
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
-  static void admitPlan(Session session, String statement, List<QueryParameter> parameters) {
-    List<String> probe =
-        PlanProbes.createProbe(session, StatementGuard.removeExplain(statement), parameters);
-    var guard = new PlanGuard(probe);
+  static PlanGuard inspectPlan(Session session, String statement, List<QueryParameter> parameters) {
+    var guard =
+        new PlanGuard(
+            session,
+            PlanProbes.createProbe(session, StatementGuard.removeExplain(statement), parameters));
     try {
-      BoundPlan.visitObjects(session, String.join("", probe), guard::inspectNode);
+      BoundPlan.visitObjects(session, String.join("", guard.probe), guard::inspectNode);
     } catch (FoldlakeException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
         // If the statement itself is invalid, this throws an error that quotes the user's text.
@@ -39,33 +47,44 @@ final class PlanGuard {
       }
       throw e;
     }
-    if (guard.hasStructUnnest) {
+    return guard;
+  }
+
+  /** Returns whether the plan has a cast that {@link StatementCorrections} may have to replace. */
+  boolean needsCorrections() {
+    return hasRoundingCast || hasCastToFloat;
+  }
+
+  /** Completes the checks and prepares the session. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
+  void admitPlan() {
+    if (hasStructUnnest) {
       UnnestDefects.checkSortKeys(StatementGuard.parseQueries(session, String.join("", probe)));
     }
-    if (guard.hasRoundingCast) {
+    if (hasRoundingCast) {
       // A plan does not tell which casts are explicit.
       BoundPlan.visitObjects(
           session,
           PlanProbes.hideExplicitCasts(probe),
           node -> {
             ImplicitCasts.refuseStringCast(node);
-            ImplicitCasts.refuseDecimalRounding(node);
+            ImplicitCasts.refuseUnlistedCast(node);
             ImplicitCasts.refuseMixedSetOperation(node);
           });
     }
-    if (!guard.allowsRangeJoins) {
+    if (!allowsRangeJoins) {
       OptimizerSettings.disableRangeJoins(session);
     }
-    guard.macros.createMacros(session);
-    guard.series.createMacros(session);
+    macros.createMacros(session, probe);
   }
 
   private void inspectNode(JsonNode node) {
     ImplicitCasts.refuseRoundedConstants(node);
     DefectGuard.checkZonedCast(node);
     DefectGuard.checkCollatedCall(node);
-    DefectGuard.checkIntervalCall(node);
-    series.recordCall(node);
+    DefectiveSignatures.checkCall(node);
+    CallCorrections.checkZonedCall(node);
+    GroupingDefects.checkGroups(node);
+    ZonedSeriesGuard.checkCall(node);
     macros.recordCall(node);
     if (hasUnnest) {
       UnnestDefects.checkOperator(node);
@@ -73,8 +92,22 @@ final class PlanGuard {
     }
     hasRoundingCast |=
         ImplicitCasts.isStringCast(node)
-            || ImplicitCasts.isDecimalRounding(node)
+            || (ImplicitCasts.isUnlistedCast(node) && !isWrittenCast(node))
             || ImplicitCasts.isMixedSetOperation(node);
+    hasCastToFloat |= ImplicitCasts.isCastToFloat(node);
     allowsRangeJoins &= OptimizerSettings.allowsRangeJoin(node);
+  }
+
+  /** Spares a statement with {@code created_at::DATE} the second plan. */
+  private boolean isWrittenCast(JsonNode cast) {
+    JsonNode source = cast.at("/children/0");
+    int offset = Math.min(TokenSpan.locateNode(cast).offset(), probeBytes.length);
+    String text =
+        new String(
+            probeBytes, offset, Math.min(4, probeBytes.length - offset), StandardCharsets.UTF_8);
+    // An implicit cast has the location of its source, which a reference to a group has lost.
+    return (text.startsWith("::") || text.equalsIgnoreCase("cast"))
+        && !TokenSpan.locateNode(cast).equals(TokenSpan.locateNode(source))
+        && !source.path("alias").asText().contains("CAST(");
   }
 }

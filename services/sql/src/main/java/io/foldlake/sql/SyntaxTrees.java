@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,16 +44,28 @@ final class SyntaxTrees {
   @Nullable String formatQueryExactly(JsonNode tree) {
     String query = formatQuery(tree);
     String nodePath = "/statements/0/node";
-    return unwrapValues(parseQuery(query).at(nodePath)).equals(unwrapValues(tree.at(nodePath)))
+    return normalizeTree(parseQuery(query).at(nodePath))
+            .equals(normalizeTree(tree.at(nodePath).deepCopy()))
         ? query
         : null;
   }
 
-  /** Removes, in place, the subquery that DuckDB prints around each VALUES list. */
-  private JsonNode unwrapValues(JsonNode tree) {
+  /**
+   * Removes, in place, what printing changes without an effect: the subquery around a VALUES list,
+   * the operator form of a call such as LIKE with ESCAPE, and the alias of a named argument.
+   */
+  private JsonNode normalizeTree(JsonNode tree) {
     visitObjects(
         tree,
         node -> {
+          if (getFunctionName(node).matches("\\w+")) {
+            node.remove("is_operator");
+          }
+          for (JsonNode argument : node.path("arguments")) {
+            if (!argument.path("name").asText().isEmpty()) {
+              argument.withObjectProperty("expression").remove("alias");
+            }
+          }
           JsonNode values = node.path("subquery").path("node").path("from_table");
           if (hasType(values, "EXPRESSION_LIST")) {
             JsonNode wrapper = createSelect("FROM (VALUES (1)) AS valueslist").path("from_table");
@@ -77,7 +90,16 @@ final class SyntaxTrees {
 
   /** As {@link #createSelect}, for an expression. */
   ObjectNode createExpression(String template, JsonNode... arguments) {
-    return (ObjectNode) createSelect("SELECT " + template, arguments).at("/select_list/0");
+    JsonNode[] operands = new JsonNode[arguments.length];
+    Arrays.setAll(operands, index -> removeAlias(arguments[index]));
+    return (ObjectNode) createSelect("SELECT " + template, operands).at("/select_list/0");
+  }
+
+  /** Only a select item has an alias in a printed query. */
+  private static JsonNode removeAlias(JsonNode expression) {
+    return expression.path("alias").asText().isEmpty()
+        ? expression
+        : expression.<ObjectNode>deepCopy().put("alias", "");
   }
 
   ObjectNode createColumnReference(String name) {
@@ -122,6 +144,20 @@ final class SyntaxTrees {
 
   static void replaceNode(ObjectNode node, JsonNode replacement) {
     node.removeAll().setAll((ObjectNode) replacement);
+  }
+
+  /** Replaces an expression in place. Its alias stays. */
+  static void replaceExpression(JsonNode expression, JsonNode replacement) {
+    String alias = expression.path("alias").asText();
+    replaceNode((ObjectNode) expression, replacement);
+    ((ObjectNode) expression).put("alias", alias);
+  }
+
+  /** Returns a call of another function, with the modifiers or window of {@code original}. */
+  static JsonNode createCall(JsonNode original, String name, List<JsonNode> arguments) {
+    ObjectNode call = original.deepCopy();
+    replaceCall(call, name, arguments.stream().<JsonNode>map(JsonNode::deepCopy).toList());
+    return call;
   }
 
   /** Makes {@code call} a call of another function, with the same modifiers. */

@@ -38,7 +38,7 @@ final class UnnestDefects {
   static void checkSortKeys(JsonNode tree) {
     if (SyntaxTrees.containsNode(tree, UnnestDefects::hasShiftedSortKey)) {
       throw DefectGuard.createError(
-          "beside unnest of a struct, ORDER BY or DISTINCT ON of a name with COLLATE, or ORDER BY"
+          "beside unnest of a struct, ORDER BY or DISTINCT ON of #n or a name with COLLATE, or ORDER BY"
               + " after a set operation of anything but a result column's name or position,",
           "write SELECT * FROM (SELECT unnest(...) ...) ORDER BY ...");
     }
@@ -66,7 +66,8 @@ final class UnnestDefects {
         keyPath.equals(List.of(SyntaxTrees.foldCase(item.path("alias").asText(columnName))));
     boolean isStar = SyntaxTrees.containsNode(item, node -> SyntaxTrees.hasClass(node, "STAR"));
     if (hasType(query, "SELECT_NODE")) {
-      return isCollated && (isResultName || (isStar && keyPath.size() == 1));
+      return SyntaxTrees.hasClass(operand, "POSITIONAL_REFERENCE")
+          || (isCollated && (isResultName || (isStar && keyPath.size() == 1)));
     }
     return !isResultName
         && !SyntaxTrees.hasClass(operand, "CONSTANT")

@@ -1,15 +1,15 @@
 package io.foldlake.sql;
 
-import static io.foldlake.sql.DuckDb.callFunction;
-import static io.foldlake.sql.DuckDb.createHandle;
 import static io.foldlake.sql.DuckDb.getLong;
 import static io.foldlake.sql.NativeBuffer.MEMORY;
+import static io.foldlake.sql.ScalarFunctions.castValues;
+import static io.foldlake.sql.ScalarFunctions.readLongs;
+import static io.foldlake.sql.ScalarFunctions.writeLongs;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.foldlake.sql.DuckDb.Handle;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import io.foldlake.sql.ScalarFunctions.Batch;
+import io.foldlake.sql.ScalarFunctions.Parameter;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -19,23 +19,20 @@ import java.util.function.LongBinaryOperator;
 /**
  * Replaces {@code +} and {@code -} of a zoned timestamp and an interval. As in PostgreSQL, they
  * apply the months, then the days, then the time, and resolve the local time after each step.
- * DuckDB's operators apply the time first if any part is negative.
+ * DuckDB's operators apply the time first if any part is negative. Also replaces the difference of
+ * two zoned timestamps with the elapsed time, in days of 24 hours, whereas DuckDB counts local
+ * days.
  */
 final class ZonedIntervalOperators {
   private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
   private static final long INFINITY = Long.MAX_VALUE;
-  private static final int STANDARD_PARAMETER_KIND = 1;
 
   /** An interval is two 32-bit counts, of months and days, and a 64-bit count of microseconds. */
-  private static final long INTERVAL_BYTES = 16;
+  static final long INTERVAL_BYTES = 16;
 
   private record Overload(String name, String timestampType, int intervalIndex) {
     long getSign() {
       return name.equals("-") ? -1 : 1;
-    }
-
-    long getUnitsPerMicro() {
-      return timestampType.endsWith("_NS") ? 1000 : 1;
     }
   }
 
@@ -47,48 +44,65 @@ final class ZonedIntervalOperators {
       registerOverload(connection, new Overload("+", type, 0));
       registerOverload(connection, new Overload("+", type, 1));
       registerOverload(connection, new Overload("-", type, 1));
+      registerDifference(connection, type);
     }
   }
 
   private static void registerOverload(long connection, Overload overload) {
-    long factory = getLong("connection_get_factory", connection);
-    long timestampType = DuckDb.getType(factory, overload.timestampType());
-    try (Arena arena = Arena.ofConfined();
-        Handle builder = createHandle("scalar_function", "scalar_function_create", factory)) {
-      long function = builder.address();
-      callFunction(
-          "scalar_function_set_name", function, DuckDb.allocateViews(arena, overload.name()));
-      long signature = getLong("scalar_function_get_signature", function);
-      for (int index = 0; index < 2; index++) {
-        callFunction(
-            "function_signature_add_parameter",
-            signature,
-            DuckDb.allocateViews(arena, index == 0 ? "left" : "right"),
-            index == overload.intervalIndex() ? DuckDb.getType(factory, "INTERVAL") : timestampType,
-            0,
-            STANDARD_PARAMETER_KIND);
+    String type = overload.timestampType();
+    ScalarFunctions.registerFunction(
+        connection,
+        overload.name(),
+        List.of(
+            new Parameter("left", overload.intervalIndex() == 0 ? "INTERVAL" : type),
+            new Parameter("right", overload.intervalIndex() == 1 ? "INTERVAL" : type)),
+        type,
+        ScalarFunctions.configureExecution(arguments ->
+            evaluateOperator(overload, Batch.openBatch(arguments[0], 2), arguments[1])));
+  }
+
+  private static void registerDifference(long connection, String type) {
+    ScalarFunctions.registerFunction(
+        connection,
+        "-",
+        List.of(new Parameter("left", type), new Parameter("right", type)),
+        "INTERVAL",
+        ScalarFunctions.configureExecution(arguments ->
+            subtractInstants(Batch.openBatch(arguments[0], 2), getUnitsPerMicro(type))));
+  }
+
+  private static long getUnitsPerMicro(String timestampType) {
+    return timestampType.endsWith("_NS") ? 1000 : 1;
+  }
+
+  private static void subtractInstants(Batch batch, long unitsPerMicro) {
+    long[] ends = readLongs(batch.arguments()[0], batch.rowCount());
+    long[] starts = readLongs(batch.arguments()[1], batch.rowCount());
+    long intervals = getLong("vector_get_data_mutable", batch.result());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (!batch.isValid(row)) {
+        continue;
       }
-      callFunction("function_signature_set_return_type", signature, timestampType);
-      callFunction(
-          "scalar_function_set_exec_callback",
-          function,
-          DuckDb.createGuardedCallback(
-              3, arguments -> evaluateOperator(overload, arguments[0], arguments[1])));
-      callFunction("connection_register_scalar_function", connection, function);
+      if (Math.abs(ends[row]) == INFINITY || Math.abs(starts[row]) == INFINITY) {
+        throw new IllegalArgumentException("cannot subtract infinite timestamps");
+      }
+      long micros =
+          Math.subtractExact(
+              Math.floorDiv(ends[row], unitsPerMicro), Math.floorDiv(starts[row], unitsPerMicro));
+      long address = intervals + row * INTERVAL_BYTES;
+      MEMORY.set(JAVA_INT, address, 0);
+      MEMORY.set(JAVA_INT, address + Integer.BYTES, (int) (micros / MICROS_PER_DAY));
+      MEMORY.set(JAVA_LONG, address + Long.BYTES, micros % MICROS_PER_DAY);
     }
   }
 
-  private static void evaluateOperator(Overload overload, long info, long context) {
-    int rowCount = (int) getLong("scalar_function_exec_get_row_count", info);
-    long timestampVector = getFlatArgument(info, 1 - overload.intervalIndex());
-    long intervalVector = getFlatArgument(info, overload.intervalIndex());
-    long resultVector = getLong("scalar_function_exec_get_result", info);
-    callFunction("vector_set_size", resultVector, rowCount);
-    long[] validity = intersectValidity(timestampVector, intervalVector, resultVector, rowCount);
-    long[] values = readLongs(timestampVector, rowCount);
-    long intervals = getLong("vector_get_data_mutable", intervalVector);
+  private static void evaluateOperator(Overload overload, Batch batch, long context) {
+    int rowCount = batch.rowCount();
+    long[] values = readLongs(batch.arguments()[1 - overload.intervalIndex()], rowCount);
+    long intervals =
+        getLong("vector_get_data_mutable", batch.arguments()[overload.intervalIndex()]);
     long sign = overload.getSign();
-    long unitsPerMicro = overload.getUnitsPerMicro();
+    long unitsPerMicro = getUnitsPerMicro(overload.timestampType());
     // The counts of a null or infinite row stay 0.
     long[] monthCounts = new long[rowCount];
     long[] dayCounts = new long[rowCount];
@@ -97,7 +111,7 @@ final class ZonedIntervalOperators {
     try {
       for (int row = 0; row < rowCount; row++) {
         instants[row] = Math.floorDiv(values[row], unitsPerMicro);
-        if (((validity[row / Long.SIZE] >>> row) & 1) != 0 && Math.abs(values[row]) != INFINITY) {
+        if (batch.isValid(row) && Math.abs(values[row]) != INFINITY) {
           long address = intervals + row * INTERVAL_BYTES;
           monthCounts[row] = sign * MEMORY.get(JAVA_INT, address);
           dayCounts[row] = sign * MEMORY.get(JAVA_INT, address + Integer.BYTES);
@@ -119,28 +133,7 @@ final class ZonedIntervalOperators {
       throw new IllegalArgumentException(
           "%s %s INTERVAL is out of range".formatted(overload.timestampType(), overload.name()), e);
     }
-    writeLongs(resultVector, values);
-  }
-
-  private static long getFlatArgument(long info, int index) {
-    long vector = getLong("scalar_function_exec_get_arg", info, index);
-    callFunction("vector_flatten", vector);
-    return vector;
-  }
-
-  /** Marks a row of {@code result} as null if either operand is, and returns its validity mask. */
-  private static long[] intersectValidity(long left, long right, long result, int rowCount) {
-    long leftMask = getLong("vector_flat_get_validity_mutable", left);
-    long rightMask = getLong("vector_flat_get_validity_mutable", right);
-    long resultMask = getLong("vector_flat_get_validity_mutable", result);
-    long[] words = new long[Math.ceilDiv(rowCount, Long.SIZE)];
-    for (int index = 0; index < words.length; index++) {
-      long offset = (long) index * Long.BYTES;
-      words[index] =
-          MEMORY.get(JAVA_LONG, leftMask + offset) & MEMORY.get(JAVA_LONG, rightMask + offset);
-      MEMORY.set(JAVA_LONG, resultMask + offset, words[index]);
-    }
-    return words;
+    writeLongs(batch.result(), values);
   }
 
   /**
@@ -170,30 +163,5 @@ final class ZonedIntervalOperators {
 
   private static long addDays(long localMicros, long dayCount) {
     return Math.addExact(localMicros, Math.multiplyExact(dayCount, MICROS_PER_DAY));
-  }
-
-  /** Casts with DuckDB, so that its time zone rules and the session's zone apply. */
-  private static long[] castValues(
-      long factory, long[] values, String sourceType, String targetType) {
-    try (Handle chunk = DuckDb.createChunk(factory, sourceType, targetType)) {
-      long source = getLong("data_chunk_get_vector", chunk.address(), 0);
-      long target = getLong("data_chunk_get_vector", chunk.address(), 1);
-      callFunction("vector_set_size", source, values.length);
-      writeLongs(source, values);
-      callFunction("vector_cast", factory, source, target, 0, 0, 0);
-      callFunction("vector_flatten", target);
-      return readLongs(target, values.length);
-    }
-  }
-
-  private static long[] readLongs(long vector, int rowCount) {
-    return MEMORY
-        .asSlice(getLong("vector_get_data_mutable", vector), (long) rowCount * Long.BYTES)
-        .toArray(JAVA_LONG);
-  }
-
-  private static void writeLongs(long vector, long[] values) {
-    MemorySegment.copy(
-        values, 0, MEMORY, JAVA_LONG, getLong("vector_get_data_mutable", vector), values.length);
   }
 }

@@ -1,47 +1,65 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.DuckDb.callFunction;
+import static io.foldlake.sql.DuckDb.getLong;
+import static io.foldlake.sql.NativeBuffer.MEMORY;
+import static io.foldlake.sql.ZonedIntervalOperators.INTERVAL_BYTES;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashSet;
-import java.util.Set;
+import io.foldlake.sql.ScalarFunctions.Batch;
+import io.foldlake.sql.ScalarFunctions.Parameter;
+import java.util.List;
 
 /**
  * Refuses a descending series of zoned timestamps whose step has both a date part and a time part.
  * DuckDB applies the time first, and does not use the {@link ZonedIntervalOperators}. A step can be
- * computed, so macros check it while the statement runs.
+ * computed, so {@link CallCorrections} passes it through a function that checks it.
  */
 final class ZonedSeriesGuard {
-  private static final String STEP_MACRO =
-      """
-      CREATE TEMPORARY MACRO __check_step(start, stop, step) AS step, (start, stop, step INTERVAL) AS
-        CASE WHEN contains(typeof(start) || typeof(stop), 'TIME ZONE')
-          AND least(year(step), month(step), day(step)) < 0
-          AND least(hour(step), minute(step), microsecond(step)) < 0
-        THEN error('%s') ELSE step END\
-      """
-          .formatted(
-              DefectGuard.formatRefusal(
-                  "a series of TIMESTAMPTZ whose negative step has both a date part and a time part",
-                  "write start + step * n over range(...) t(n)"));
+  static final String FUNCTION_NAME = "__check_step";
 
-  private final Set<String> commands = new HashSet<>();
+  private static final String REMEDY = "write start + step * n over range(...) t(n)";
 
-  /** Records the macro that a node of a {@link BoundPlan} needs, if any. */
-  void recordCall(JsonNode node) {
+  private ZonedSeriesGuard() {}
+
+  /** Registers the function for all connections of the instance of {@code connection}. */
+  static void registerFunction(long connection) {
+    ScalarFunctions.registerFunction(
+        connection,
+        FUNCTION_NAME,
+        List.of(new Parameter("step", "INTERVAL")),
+        "INTERVAL",
+        ScalarFunctions.configureExecution(
+            arguments -> checkSteps(Batch.openBatch(arguments[0], 1))));
+  }
+
+  private static void checkSteps(Batch batch) {
+    long steps = getLong("vector_get_data_mutable", batch.arguments()[0]);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long address = steps + row * INTERVAL_BYTES;
+      if (batch.isValid(row)
+          && MEMORY.get(JAVA_LONG, address + Long.BYTES) < 0
+          && Math.min(MEMORY.get(JAVA_INT, address), MEMORY.get(JAVA_INT, address + Integer.BYTES))
+              < 0) {
+        throw DefectGuard.createError(
+            "a series of TIMESTAMPTZ whose negative step has both a date part and a time part",
+            REMEDY);
+      }
+    }
+    callFunction("vector_reference", batch.result(), batch.arguments()[0]);
+  }
+
+  /** Throws INVALID_ARGUMENT for a series in a {@link BoundPlan} whose step is not checked. */
+  static void checkCall(JsonNode node) {
     String name = BoundPlan.getFunctionName(node);
     if ((name.equals("range") || name.equals("generate_series"))
         && node.at("/arguments/0/id").asText().endsWith("TIME ZONE")
         && !hasSafeStep(node)) {
-      commands.add(formatMacro(name, node.has("expression_class")));
+      throw DefectGuard.createError(
+          "a series of TIMESTAMPTZ whose step cannot be checked in this statement", REMEDY);
     }
-  }
-
-  private static String formatMacro(String functionName, boolean isScalar) {
-    return """
-    CREATE TEMPORARY MACRO %1$s(stop) AS %2$s system.main.%1$s(stop)),
-      (start, stop) AS %2$s system.main.%1$s(start, stop)),
-      (start, stop, step) AS %2$s system.main.%1$s(start, stop, __check_step(start, stop, step)))\
-    """
-        .formatted(functionName, isScalar ? "(" : "TABLE (FROM");
   }
 
   private static boolean hasSafeStep(JsonNode call) {
@@ -49,16 +67,14 @@ final class ZonedSeriesGuard {
         call.at(call.has("expression_class") ? "/children/2" : "/children/0/expressions/2");
     JsonNode parts =
         step.isMissingNode() ? call.at("/parameters/2/value") : step.at("/value/value");
-    // A function such as to_days returns one part.
-    return parts.isMissingNode()
-        ? BoundPlan.getFunctionName(step).startsWith("to_")
-        : parts.path("micros").asLong() >= 0 || parts.size() == 1;
-  }
-
-  void createMacros(Session session) {
-    if (!commands.isEmpty()) {
-      session.executeCommand(STEP_MACRO);
-      commands.forEach(session::executeCommand);
+    String name = BoundPlan.getFunctionName(step);
+    if (BoundPlan.isCast(step)) {
+      return step.at("/children/0/value/value").asText().matches("(?i)(?!.*ago)[^-]+");
     }
+    // A function such as to_days returns one part.
+    return step.has("qname")
+        ? name.equals(FUNCTION_NAME) || name.startsWith("to_")
+        : (step.isMissingNode() || BoundPlan.isConstant(step))
+            && (parts.path("micros").asLong() >= 0 || parts.size() == 1);
   }
 }

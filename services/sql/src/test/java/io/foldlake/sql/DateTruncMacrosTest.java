@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,9 +62,9 @@ class DateTruncMacrosTest {
       SELECT id, range FROM t, range(date_trunc('hour', due), due + 1, INTERVAL 12 HOUR)
       FROM range(date_trunc('hour', TIMESTAMP '2026-01-01 22:10'), DATE '2026-01-02', INTERVAL 1 HOUR)
       SELECT t.id, other.id FROM t FULL JOIN t other ON date_trunc('hour', t.timestamp) = date_trunc('hour', other.timestamp)
-      SELECT date_trunc('hour', COLUMNS('due|timestamp')) FROM t
-      SELECT date_trunc('hour', greatest(*COLUMNS('due|timestamp'))) FROM t
-      SELECT id FROM t WHERE date_trunc('hour', COLUMNS('due')) = '2026-01-02'
+      SELECT date_trunc('minute', COLUMNS('due|timestamp')) FROM t
+      SELECT date_trunc('minute', greatest(*COLUMNS('due|timestamp'))) FROM t
+      SELECT id FROM t WHERE date_trunc('minute', COLUMNS('due')) = '2026-01-02'
       SELECT date_trunc('hour', current_timestamp) > '2000-01-01', date_trunc('hour', current_date) > '2000-01-01'
       SELECT count(*) FROM t WHERE date_trunc('hour', localtimestamp) > '2000-01-01' HAVING date_trunc('hour', current_date) > '2000-01-01'
       SELECT date_trunc('hour', due) FROM t FULL JOIN t other USING (due) GROUP BY 1
@@ -128,7 +129,14 @@ class DateTruncMacrosTest {
           "SELECT due, %s AS results FROM (SELECT (%s + to_minutes(30 * range))::%s AS due FROM range(-3, 52))"
               .formatted(comparisons, start, type));
     }
-    compareQueries(zone, queries);
+    // Plain DuckDB truncates both occurrences of a repeated hour to the later one.
+    compareQueries(
+        zone,
+        queries,
+        sql ->
+            sql.replace(
+                "date_trunc('hour', due)",
+                "(date_trunc('minute', due) - to_minutes(minute(due)))"));
   }
 
   @ParameterizedTest
@@ -173,6 +181,11 @@ class DateTruncMacrosTest {
   }
 
   private void compareQueries(String zone, List<String> queries) {
+    compareQueries(zone, queries, UnaryOperator.identity());
+  }
+
+  private void compareQueries(
+      String zone, List<String> queries, UnaryOperator<String> createReference) {
     assertSoftly(assertions -> {
       for (String query : queries) {
         String sql =
@@ -180,7 +193,7 @@ class DateTruncMacrosTest {
         assertions
             .assertThat(readActualRows(zone, sql))
             .as(query)
-            .isEqualTo(readExpectedRows(zone, sql));
+            .isEqualTo(readExpectedRows(zone, createReference.apply(sql)));
       }
     });
   }

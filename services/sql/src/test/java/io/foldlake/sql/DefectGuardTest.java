@@ -41,7 +41,7 @@ class DefectGuardTest {
           SELECT count(*) < 10000 FROM range(100000) WHERE %s | random() < 0.2 AND random() < 0.2 | random() < 0.04 | true
           SELECT count(*) BETWEEN 1 AND 999 FROM %s WHERE random() < 0.5 | (SELECT unnest(range(1000 + range)) FROM range(1)) | range(1) t(n), unnest(range(1000 + n)) | true
           SET TimeZone = 'UTC'; SELECT max(hour(%s)) FROM unnest(['09+0300', '09']) t(s) | strptime(s, ['%H%z', '%H']) | coalesce(try_strptime(s, '%H%z'), try_strptime(s, '%H')) | 9
-          SET TimeZone = 'Asia/Tokyo'; SELECT TIMESTAMPTZ '2027-01-01' IN (SELECT DATE '2027-01-01'%s) | "" | ::TIMESTAMPTZ | true
+          SET TimeZone = 'Asia/Tokyo'; SELECT [TIMESTAMPTZ '2027-01-01'] IN (SELECT [DATE '2027-01-01'%s]) | "" | ::TIMESTAMPTZ | true
           SELECT count(*) FROM (SELECT DISTINCT %s) | unnest({'a': 1, 'b': 2}), unnest([1, 2, 3]) | * FROM (SELECT unnest({'a': 1, 'b': 2}), unnest([1, 2, 3])) | 3
           SELECT count(*) FROM (SELECT DISTINCT %s FROM (SELECT {'a': 1, 'b': range} AS s FROM range(3)) ORDER BY 1) | UNNEST (s) | s.* | 3
           SELECT count(*) FROM (SELECT DISTINCT %s) | unnest([(1, 2), (1, 3)], recursive := true) | * FROM (SELECT unnest([(1, 2), (1, 3)], recursive := true)) | 2
@@ -80,7 +80,12 @@ class DefectGuardTest {
           SET TimeZone = 'UTC'; SELECT day(%s) FROM (SELECT TIMESTAMPTZ '2024-03-01' AS t, INTERVAL '-1 month -1 second' AS i) | range(t, t - INTERVAL 40 DAY, i)[2] | t + i | 31
           SELECT count(v) FROM range(3) u(y) %s | LEFT JOIN (SELECT unnest([coalesce(sum(x), 0)]) AS v FROM range(1) t(x) WHERE x = y) ON true | , (SELECT unnest([coalesce(sum(x), 0)]) AS v FROM range(1) t(x) WHERE x = y) | 3
           SET TimeZone = 'UTC'; SELECT max(hour(%s)) FROM unnest(['2027 09+0300 UTC', '2027 09 UTC']) t(s) | strptime(s, ['%Y %H%z %Z', '%Y %H %Z']) | coalesce(try_strptime(s, '%Y %H%z %Z'), try_strptime(s, '%Y %H %Z')) | 9
-          SELECT count(x) FROM (SELECT range // 2 AS x FROM range(4) GROUP BY GROUPING SETS ((%s), (range // 2))) | 1 | range // 2 | 4
+          SELECT a FROM (SELECT unnest(s), x FROM (VALUES ({'a': 1, 'b': 2}, 'a'), ({'a': 2, 'b': 1}, 'b')) t(s, x) ORDER BY %s LIMIT 1) | #2 | 2 | 2
+          SELECT max(l[2][1]) FROM (SELECT list(a%s) OVER (ROWS UNBOUNDED PRECEDING) AS l FROM (SELECT [range]::INT[1] AS a FROM range(2))) | "" | ::INT[] | 1
+          SELECT count(list_has_any(a%1$s, b%1$s)) FROM (VALUES ([NULL], [NULL]), (NULL, [NULL])) t(a, b) | "" | ::INT[] | 1
+          SELECT %s FROM (SELECT 'a' AS s) | list_unique([s COLLATE NOCASE, 'A']) | (SELECT count(DISTINCT x COLLATE NOCASE) FROM unnest([s, 'A']) t(x)) | 1
+          SELECT max(e) FROM (SELECT entropy(%s) OVER (ORDER BY n) AS e FROM (VALUES (1, INTERVAL 1 DAY), (2, INTERVAL 24 HOUR)) t(n, i)) | i | epoch(i) | 0.0
+          SELECT count(%s) FROM (SELECT union_value(n := 1) AS x) | x IN (SELECT union_value(n := NULL::INT)) | x.n IN (SELECT NULL::INT) | 0
           SELECT count(x) FROM (SELECT range // 2 AS x FROM range(4) GROUP BY GROUPING SETS ((x), (%s))) | range // 2 | x | 4
           SELECT sum(l[1]) FROM (SELECT range // 2, list_transform([7], lambda "%1$s": "%1$s") AS l FROM range(4) GROUP BY 1) | 0 | n | 14
           SELECT count(*) BETWEEN 23000 AND 27000 FROM %s AND i = 0 | (SELECT (range % 2)::DOUBLE AS i FROM range(100000)) WHERE i = floor(random() * 2) | (WITH c AS MATERIALIZED (SELECT range % 2 AS i, random() AS r FROM range(100000)) FROM c) WHERE i = floor(r * 2) | true
@@ -125,7 +130,7 @@ class DefectGuardTest {
           SELECT count(*) FROM range(105000) USING SAMPLE 10 PERCENT (reservoir, 42) => 10500
           """)
   void correctsWhatDuckDbGetsWrong(String query, String expectedValue) throws SQLException {
-    assertThat(engine.readValues(query)).containsExactly(expectedValue);
+    assertThat(engine.readValuesWithAllCorrections(query)).containsExactly(expectedValue);
     assertPlainDuckDbDiffers(query, expectedValue);
   }
 
@@ -189,7 +194,7 @@ class DefectGuardTest {
           SELECT count(*) FROM ((FROM range(9999) USING SAMPLE 5 (reservoir, 1)) UNION (FROM range(9999) USING SAMPLE 5 (reservoir, 1))) => 5
           """)
   void acceptsSimilarQueryThatDuckDbGetsRight(String query, String expectedValue) {
-    assertThat(engine.readValues(query)).containsExactly(expectedValue);
+    assertThat(engine.readValuesWithAllCorrections(query)).containsExactly(expectedValue);
   }
 
   /** DuckDB's own tests show these, some only without the optimizer rules that Foldlake omits. */
@@ -198,6 +203,10 @@ class DefectGuardTest {
       strings = {
         "SELECT string_agg(DISTINCT s COLLATE NOCASE) FROM unnest(['a', 'A']) t(s)",
         "SELECT {'s': s COLLATE NOCASE} FROM unnest(['a', 'A']) t(s)",
+        "SELECT histogram(range::DOUBLE, [5::DOUBLE, 'NaN', 15]) FROM range(20)",
+        "SELECT sum(range::BIGNUM) OVER (ORDER BY range) FROM range(2)",
+        "SELECT range::UHUGEINT + 1 > 5 FROM range(2)",
+        "SELECT median(COLUMNS(*)) FROM (VALUES (1.5, 2), (2.6, 3))",
         "FROM range(2) t(a) JOIN BY (TYPE MARK) range(2) u(b) ON a <> b",
         "WITH RECURSIVE o(i) AS (SELECT 1 UNION ALL SELECT i + (WITH RECURSIVE r(m) AS (SELECT 1 UNION ALL"
             + " SELECT m + (SELECT count(*) FROM recurring.r)::INT FROM r WHERE m < 3) SELECT max(m) FROM r)"

@@ -86,11 +86,11 @@ class ImplicitCastsTest {
           SELECT count(*) FROM (SELECT %s FROM t INTERSECT SELECT fine FROM t) | 0
           SELECT %s = ANY([1.005]) FROM t | false
           SELECT %s IN (SELECT fine FROM t) FROM t | false
-          SELECT list_contains([fine], %s) FROM t | false
           SELECT (1, %s) = (1, fine) FROM t | false
           """)
-  void refusesToRoundADecimalBesideASum(String template, String expectedValue) {
-    engine.assertRefused(DECIMAL_SOURCE + template.formatted("total"), "which rounds it");
+  void keepsTheDigitsOfADecimalBesideASum(String template, String expectedValue) {
+    assertThat(engine.readValues(DECIMAL_SOURCE + template.formatted("total")))
+        .containsExactly(expectedValue);
     assertThat(engine.readValues(DECIMAL_SOURCE + template.formatted("total::DECIMAL(38,3)")))
         .containsExactly(expectedValue);
   }
@@ -117,13 +117,27 @@ class ImplicitCastsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT lag(x, 1, 1.005) OVER () FROM (SELECT 1::DECIMAL(12,%d) AS x)",
+        "SELECT list_min(list_concat([sum(1.01)::DECIMAL(38,%d)], [1.005]))",
+        "SELECT min(value) FROM (UNPIVOT (SELECT 2::DECIMAL(38,%d) AS a, 1.005 AS b) ON a, b)",
         "WITH RECURSIVE r(n, x) AS (SELECT 0, 1::DECIMAL(12,%d) UNION ALL"
             + " SELECT n + 1, 1.005 FROM r WHERE n = 0) SELECT x FROM r WHERE n = 1"
       })
   void refusesToRoundADecimalToTheTypeOfAColumn(String template) {
     engine.assertRefused(template.formatted(2), "which rounds it");
     assertThat(engine.readValues(template.formatted(3))).containsExactly("1.005");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT list_contains([fine], total) FROM t",
+        "FROM (SELECT now()::TIMESTAMP_NS AS v) JOIN (SELECT now()::TIMESTAMPTZ_NS AS v) USING (v)",
+        "SELECT lag([1], 1, [fine]) OVER () FROM t",
+        "SELECT lag([current_date], 1, [localtimestamp]) OVER () FROM t",
+        "SELECT (d, 1) = (SELECT ('2027-01-01', 1)) FROM (SELECT localtimestamp AS d)"
+      })
+  void refusesCastThatTheAllowListLacks(String query) {
+    engine.assertRefused(DECIMAL_SOURCE + query, ERROR);
   }
 
   private static String joinTerms(int termCount, String separator, String template) {

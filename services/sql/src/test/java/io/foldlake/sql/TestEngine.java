@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.runtime.Futures;
@@ -10,6 +11,17 @@ import java.util.List;
 
 /** An engine without tables, whose query has two threads and the memory of a node with 2 GiB. */
 final class TestEngine implements AutoCloseable {
+  /** A true condition that makes a statement need every macro, and its syntax tree a rewrite. */
+  private static final String ALL_CORRECTIONS =
+      """
+      (SELECT median(n) = 1.5 AND regexp_matches(s, '(?:)a') AND strip_accents(s) = 'a'
+        AND json_merge_patch(j, j) = j AND list_select(l, [1]) = list_where(l, [true])
+        AND len(list_zip(l, l)) = 1 AND date_trunc('hour', t) <= t
+        AND len(range(t, t + i, i)) = 1 AND least(i, i) = i
+      FROM (SELECT 1.5 AS n, 'a' AS s, '{}'::JSON AS j, [{'a': 1}] AS l, INTERVAL '1 day' AS i,
+        TIMESTAMPTZ '2027-01-01' AS t) GROUP BY s, j, l, i, t)\
+      """;
+
   private final SystemScheduler scheduler = new SystemScheduler();
   private final SqlEngine engine;
 
@@ -32,6 +44,20 @@ final class TestEngine implements AutoCloseable {
   /** Returns the first column of the result. */
   List<String> readValues(String sql, QueryParameter... parameters) {
     return readRows(sql, parameters).stream().map(List::getFirst).toList();
+  }
+
+  /** As {@link #readValues}, and asserts that the corrections of other calls do not change it. */
+  List<String> readValuesWithAllCorrections(String sql) {
+    List<String> values = readValues(sql);
+    int queryIndex = sql.startsWith("SET ") ? sql.indexOf(';') + 1 : 0;
+    assertThat(
+            readValues(
+                "%s FROM (%s) WHERE %s"
+                    .formatted(
+                        sql.substring(0, queryIndex), sql.substring(queryIndex), ALL_CORRECTIONS)))
+        .as("the result with all corrections")
+        .isEqualTo(values);
+    return values;
   }
 
   List<List<String>> readRows(String sql, QueryParameter... parameters) {

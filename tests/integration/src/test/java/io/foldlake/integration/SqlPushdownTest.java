@@ -682,6 +682,7 @@ class SqlPushdownTest {
             "SELECT count(*), sum(n18), avg(id), max(d) FROM $T WHERE region = 'north' AND d > 0",
             "SELECT flag, count(n9) FROM $T WHERE id > 5 AND id < 2000 GROUP BY ALL ORDER BY ALL",
             "SELECT count(DISTINCT region) FROM $T WHERE id BETWEEN 5 AND 2000",
+            "SELECT flag, round(avg(id), 1), greatest(sum(n9), sum(n9) * 1.000) > 0 FROM $T GROUP BY 1",
             "SELECT t6::DATE, sum(CASE WHEN flag THEN 1 ELSE 0 END) FROM $T GROUP BY 1",
             "SELECT extract(year FROM z6), count(*) FROM $T WHERE id > 5 AND z0 > now() - INTERVAL 99 YEAR GROUP BY 1",
             "SELECT DISTINCT region FROM $T WHERE id IN (1, 5, 9, 11, 13, 17, 19, 23, 29, 31, 37)",

@@ -1,0 +1,18 @@
+# WRONG-sql-rows: a join on `(a, b) = (c, d)` matched nulls
+
+Found by independent testing of 0.2.0: such a join counted 185 rows for PostgreSQL's 144. The extended comparison with PostgreSQL then found that `(t, id) IN (('2027-01-01', 1))` matched nothing.
+
+## Cause
+
+DuckDB compares row constructors as structs, in which a null is a value. A string literal in one has the type `VARCHAR`, so the other row's field is cast to text.
+
+## Fix
+
+`RowComparisons` writes the comparisons of the fields, as the standard defines them. `IN` on constants without nulls stays in a condition, where only null and false would differ, and `CommonTypes` casts its strings.
+The allow-list of implicit casts refuses any other cast of a row's field to text.
+
+Expanding `NOT IN` on 3,000 pairs took 11 s on loaded cores. From 6,000 tokens on, the list stays, and a row with a null is an error. 3,000 pairs with strings for a number took 6 s against 0.7 s.
+
+## Tests
+
+`StatementCorrectionsTest.followsTheStandardForNulls` and `failsForANullBesideALongListOfRows`; `SqlDifferentialTest.matchesPostgresOnEveryType`.

@@ -1,0 +1,196 @@
+package io.foldlake.sql;
+
+import static io.foldlake.sql.SyntaxTrees.hasClass;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.sql.TypeProbe.BoundType;
+import io.foldlake.sql.TypedTree.Marking;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the expressions that DuckDB evaluates wrongly for their types, and keeps the names of
+ * all columns. {@link PlanGuard} refuses what a statement still has. See
+ * journal/sql-typed-corrections.md.
+ */
+final class StatementCorrections {
+  /**
+   * Matches where a correction can change a result's type, or is not visible in a plan. Any other
+   * statement is corrected only if its plan needs that, which spares key lookups the parser.
+   */
+  private static final Pattern CANDIDATE =
+      Pattern.compile(
+          "(?i)\\b(?:case|coalesce|if|ifnull|least|greatest|lag|lead|values|union|intersect|except"
+              + "|(?:list|array)_(?:value|pack)|(?:list_)?(?:median|mad)|(?:quantile|percentile)_cont"
+              + "|approx_quantile|date_?diff|range|generate_series|dec|decimal|numeric|try_cast"
+              + "|mod|fill|histogram\\w*|grouping|rollup|cube|row)\\b|\\[|%(?!')|--|/\\*|[\\d.]e[-+]?\\d++\\s*+'"
+              + "|\\)\\s*+(?:(?:[<>=!]++|(?:not\\s++)?(?:in|between))\\s*+\\(|is|notnull)");
+
+  /** As {@link #CANDIDATE}, outside UTC. */
+  private static final Pattern ZONED_CANDIDATE =
+      Pattern.compile("(?i)\\b(?:date_?trunc|any|all|some|in\\s*+\\(\\s*+(?:select|from|with))\\b");
+
+  /** A correction can change the type of an enclosing expression, whose own then changes. */
+  private static final int MAX_PROBE_COUNT = 12;
+
+  private final Session session;
+  private final SyntaxTrees trees;
+  private final List<QueryParameter> parameters;
+  private final Map<String, QueryParameter> parametersByName;
+  private final AbbreviatedQuery query;
+  private final String fullQuery;
+  private final Map<JsonNode, String> marksByItem = new HashMap<>();
+  private final Map<String, JsonNode> itemsByMark = new HashMap<>();
+  private final Map<String, String> namesByMark = new HashMap<>();
+
+  private StatementCorrections(Session session, String fullQuery, List<QueryParameter> parameters) {
+    this.session = session;
+    this.parameters = parameters;
+    this.fullQuery = fullQuery;
+    trees = new SyntaxTrees(session);
+    parametersByName = session.mapParameters(fullQuery, parameters);
+    query = AbbreviatedQuery.abbreviateLists(session, fullQuery);
+  }
+
+  static boolean isCandidate(String statement, List<QueryParameter> parameters, boolean isUtc) {
+    return CANDIDATE.matcher(statement).find()
+        || (!isUtc && ZONED_CANDIDATE.matcher(statement).find())
+        || parameters.stream().map(QueryParameter::text).anyMatch(DecimalText::hasExponent);
+  }
+
+  /** Takes an admitted statement. Throws INVALID_ARGUMENT. */
+  static String correctStatement(
+      Session session, String statement, List<QueryParameter> parameters) {
+    String fullQuery = StatementGuard.removeExplain(statement);
+    String corrected = new StatementCorrections(session, fullQuery, parameters).correctQuery();
+    return corrected == null
+        ? statement
+        : statement.substring(0, statement.length() - fullQuery.length()) + corrected;
+  }
+
+  /** Returns null if the query stays as it is. */
+  private @Nullable String correctQuery() {
+    var rows = new RowComparisons(trees, parametersByName);
+    if (query.tokenCount() > SyntaxTrees.MAX_TOKEN_COUNT) {
+      String shortened = String.join("", ConstantLists.shortenLists(session, query.text()));
+      rows.expandComparisons(StatementGuard.parseQueries(session, shortened), false);
+      rows.refuseExpansions();
+      return null;
+    }
+    JsonNode original = trees.parseQuery(query.text());
+    JsonNode expanded = markItems(original.deepCopy());
+    rows.expandComparisons(expanded, false);
+    SyntaxTrees.visitObjects(expanded, GroupingDefects::mergeEqualTerms);
+    JsonNode corrected = correctTypes(expanded, original);
+    if (corrected.equals(original)) {
+      return null;
+    }
+    String text = trees.formatQueryExactly(corrected);
+    if (text == null
+        || !session.getParameterNames(text).equals(session.getParameterNames(query.text()))) {
+      rows.refuseExpansions();
+      return null;
+    }
+    return query.expandLists(session, text, true);
+  }
+
+  private JsonNode correctTypes(JsonNode tree, JsonNode original) {
+    for (Marking marking : Marking.values()) {
+      JsonNode corrected = findFixedPoint(tree, marking);
+      if (corrected != null) {
+        return corrected;
+      }
+    }
+    // An invalid statement stays, so that its error quotes the user's text.
+    return ParameterInference.tryProbe(
+            () -> ResultCasts.describeColumns(session, fullQuery, parameters))
+        .map(_ -> restoreNames(tree.deepCopy()))
+        .orElse(original);
+  }
+
+  /** Returns a tree whose corrections fit its own types, or null if a probe is invalid. */
+  private @Nullable JsonNode findFixedPoint(JsonNode tree, Marking marking) {
+    Map<Integer, BoundType> types = Map.of();
+    JsonNode previous = correctTree(tree, marking, false, types).getRoot();
+    for (int count = 0; count < MAX_PROBE_COUNT; count++) {
+      TypedTree probe = correctTree(tree, marking, true, types);
+      if (!probe.hasProbeCall()) {
+        return previous;
+      }
+      Optional<Map<Integer, BoundType>> foundTypes =
+          ParameterInference.tryProbe(() -> trees.formatQuery(probe.getRoot()))
+              .map(text -> query.expandLists(session, text, false))
+              .flatMap(text -> TypeProbe.findTypes(session, text, parameters));
+      if (foundTypes.isEmpty()) {
+        return null;
+      }
+      types = foundTypes.get();
+      JsonNode corrected = correctTree(tree, marking, false, types).getRoot();
+      if (corrected.equals(previous)) {
+        return corrected;
+      }
+      previous = corrected;
+    }
+    return null;
+  }
+
+  private TypedTree correctTree(
+      JsonNode original, Marking marking, boolean isProbe, Map<Integer, BoundType> types) {
+    var tree = new TypedTree(trees, original, marking, isProbe, types, parametersByName);
+    var calls = new CallCorrections(tree);
+    var commonTypes = new CommonTypes(tree);
+    SyntaxTrees.visitObjects(
+        tree.getRoot(),
+        node -> {
+          if (!commonTypes.correctNode(node)) {
+            calls.correctNode(node);
+          }
+        });
+    restoreNames(tree.getRoot());
+    return tree;
+  }
+
+  /** Gives each select item that is named after its expression a temporary alias. */
+  private JsonNode markItems(JsonNode tree) {
+    // The columns of a PIVOT are named after its aggregates only if it has several.
+    for (JsonNode item :
+        tree.path(tree.path("aggregates").size() > 1 ? "aggregates" : "select_list")) {
+      if (item.path("alias").asText().isEmpty()
+          && !hasClass(item, "COLUMN_REF")
+          && !expandsStar(item)) {
+        JsonNode original = item.deepCopy();
+        String mark = marksByItem.computeIfAbsent(original, _ -> "\0" + marksByItem.size());
+        itemsByMark.put(mark, original);
+        ((ObjectNode) item).put("alias", mark);
+      }
+    }
+    tree.forEach(this::markItems);
+    return tree;
+  }
+
+  private static boolean expandsStar(JsonNode node) {
+    return hasClass(node, "STAR")
+        || (!node.has("select_list")
+            && node.valueStream().anyMatch(StatementCorrections::expandsStar));
+  }
+
+  /** Replaces each temporary alias with the original name, or removes it from an unchanged item. */
+  private JsonNode restoreNames(JsonNode tree) {
+    SyntaxTrees.visitObjects(
+        tree,
+        node -> {
+          String mark = node.path("alias").asText();
+          JsonNode original = itemsByMark.get(mark);
+          if (original != null && !node.put("alias", "").equals(original)) {
+            node.put(
+                "alias", namesByMark.computeIfAbsent(mark, _ -> trees.formatExpression(original)));
+          }
+        });
+    return tree;
+  }
+}

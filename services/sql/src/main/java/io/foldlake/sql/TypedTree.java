@@ -1,0 +1,258 @@
+package io.foldlake.sql;
+
+import static io.foldlake.sql.SyntaxTrees.containsNode;
+import static io.foldlake.sql.SyntaxTrees.hasClass;
+import static io.foldlake.sql.SyntaxTrees.hasType;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.sql.TypeProbe.BoundType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of a syntax tree that one pass of corrections changes, with the types that the last {@link
+ * TypeProbe} found. While it is a probe itself, asking for a type adds the call that records it.
+ */
+final class TypedTree {
+  /** How a probe marks a tree. Each value binds for some statements for which the earlier fail. */
+  enum Marking {
+    EXACT_NAMES,
+    /** GROUP BY matches a column with and without its table name, so both need one id. */
+    UNQUALIFIED_NAMES,
+    /** The ORDER BY of a set operation can refer to the source of an operand's column. */
+    NO_SUBQUERY_COLUMNS
+  }
+
+  private final SyntaxTrees trees;
+  private final JsonNode root;
+  private final Marking marking;
+  private final boolean isProbe;
+  private final Map<Integer, BoundType> types;
+  private final Map<String, QueryParameter> parametersByName;
+
+  /** Equal expressions of one SELECT have one id, since DuckDB matches them with each other. */
+  private final IdentityHashMap<JsonNode, Integer> idsByNode = new IdentityHashMap<>();
+
+  private boolean hasProbeCall;
+
+  TypedTree(
+      SyntaxTrees trees,
+      JsonNode original,
+      Marking marking,
+      boolean isProbe,
+      Map<Integer, BoundType> types,
+      Map<String, QueryParameter> parametersByName) {
+    this.trees = trees;
+    this.root = original.deepCopy();
+    this.marking = marking;
+    this.isProbe = isProbe;
+    this.types = types;
+    this.parametersByName = parametersByName;
+    assignIds(root, 0, new HashMap<>());
+  }
+
+  private int assignIds(JsonNode node, int outerScope, Map<Object, Integer> idsByKey) {
+    Function<Object, Integer> nextId = _ -> idsByKey.size() + 1;
+    int scope =
+        hasType(node, "SELECT_NODE")
+            ? idsByKey.computeIfAbsent(List.of(outerScope, node), nextId)
+            : outerScope;
+    List<Object> key = new ArrayList<>(List.of(scope));
+    if (hasClass(node, "COLUMN_REF") && marking != Marking.EXACT_NAMES) {
+      key.add(SchemaNames.foldPath(node.path("column_names")).getLast());
+    } else if (node.isValueNode()) {
+      key.add(SyntaxTrees.foldCase(node.asText()));
+    } else {
+      JsonNode alias = node.has("class") ? node.get("alias") : null;
+      int aliasIndex = node.propertyStream().map(Map.Entry::getKey).toList().indexOf("alias");
+      node.forEach(child -> key.add(assignIds(child, scope, idsByKey)));
+      if (alias != null) {
+        key.remove(aliasIndex + 1);
+      }
+    }
+    int id = idsByKey.computeIfAbsent(key, nextId);
+    if (node.isObject()) {
+      idsByNode.put(node, id);
+    }
+    return id;
+  }
+
+  JsonNode getRoot() {
+    return root;
+  }
+
+  SyntaxTrees getTrees() {
+    return trees;
+  }
+
+  boolean hasProbeCall() {
+    return hasProbeCall;
+  }
+
+  private BoundType findType(JsonNode node) {
+    return types.getOrDefault(idsByNode.getOrDefault(node, -1), BoundType.UNKNOWN);
+  }
+
+  private JsonNode createProbeCall(JsonNode expression, JsonNode identifiedNode) {
+    hasProbeCall = true;
+    return trees.createExpression(
+        TypeProbe.FUNCTION_NAME + "($1, $2)",
+        expression,
+        trees.createInteger(idsByNode.getOrDefault(identifiedNode, 0)));
+  }
+
+  /** Returns the operand for an expression of the original tree, which must be asked for once. */
+  Operand getOperand(JsonNode expression) {
+    boolean isConstant = !containsNode(expression, node -> hasClass(node, "COLUMN_REF"));
+    String text = findUntypedText(expression);
+    String typeName = text != null ? "" : findTypeName(expression);
+    return new ExpressionOperand(trees, expression, typeName, text, isConstant);
+  }
+
+  private String findTypeName(JsonNode expression) {
+    // In a call, a literal or parameter would lose its implicit casts.
+    if (hasClass(expression, "PARAMETER")) {
+      return getParameter(expression).typeName();
+    }
+    if (hasClass(expression, "CONSTANT")) {
+      String text = expression.at("/literal/text").asText().replace("_", "");
+      return switch (expression.at("/literal/kind").asText()) {
+        case "INTEGER" -> "INTEGER";
+        case "NUMERIC" ->
+            text.matches("[-\\d.]{1,39}")
+                ? CommonTypes.findDecimalType(new BigDecimal(text))
+                : "DOUBLE";
+        default -> "";
+      };
+    }
+    // These stand for several expressions.
+    if (isProbe
+        && !AbbreviatedQuery.isPlaceholder(expression)
+        && !hasType(expression, "OPERATOR_UNPACK")) {
+      SyntaxTrees.replaceExpression(expression, createProbeCall(expression, expression));
+    }
+    return findType(expression).name();
+  }
+
+  private QueryParameter getParameter(JsonNode parameter) {
+    return parametersByName.getOrDefault(
+        parameter.path("identifier").asText(), QueryParameter.UNTYPED_NULL);
+  }
+
+  /** Returns the text of a string literal or string parameter. */
+  @Nullable String findUntypedText(JsonNode expression) {
+    if (hasClass(expression, "PARAMETER")) {
+      QueryParameter parameter = getParameter(expression);
+      return parameter.typeName().equals("VARCHAR") ? parameter.text() : null;
+    }
+    return expression.at("/literal/kind").asText().equals("STRING")
+        ? expression.at("/literal/text").asText()
+        : null;
+  }
+
+  /** Returns the columns of a query node by name, in order, or none if they are not known. */
+  List<Column> listColumns(JsonNode query) {
+    JsonNode items = query.path("select_list");
+    List<TypeProbe.Field> fields = findType(query).fields();
+    boolean hasItemPerColumn =
+        items.size() == fields.size() && !containsNode(items, node -> hasClass(node, "STAR"));
+    List<Column> columns = new ArrayList<>();
+    for (TypeProbe.Field field : fields) {
+      String text = hasItemPerColumn ? findUntypedText(items.path(columns.size())) : null;
+      columns.add(new Column(query, columns, field, text));
+    }
+    if (isProbe && marking != Marking.NO_SUBQUERY_COLUMNS) {
+      JsonNode call = createProbeCall(trees.createColumnReference("__row"), query);
+      nestQuery(query, trees.createSelect("SELECT * FROM (SELECT 1) __row WHERE $1 IS NULL", call));
+    }
+    return columns;
+  }
+
+  private static void nestQuery(JsonNode query, ObjectNode outerSelect) {
+    outerSelect.withObject("/from_table/subquery").set("node", query.deepCopy());
+    SyntaxTrees.replaceNode((ObjectNode) query, outerSelect);
+  }
+
+  private record ExpressionOperand(
+      SyntaxTrees trees,
+      JsonNode expression,
+      String getTypeName,
+      @Nullable String findUntypedText,
+      boolean isConstant)
+      implements Operand {
+    @Override
+    public void wrapOperand(String template) {
+      SyntaxTrees.replaceExpression(expression, trees.createExpression(template, expression));
+    }
+  }
+
+  /** A column of a query, which is wrapped in a further SELECT around that query. */
+  final class Column implements Operand {
+    private final JsonNode query;
+    private final List<Column> siblings;
+    private final TypeProbe.Field field;
+    private final @Nullable String literalText;
+    private @Nullable JsonNode outerItem;
+
+    private Column(
+        JsonNode query,
+        List<Column> siblings,
+        TypeProbe.Field field,
+        @Nullable String literalText) {
+      this.query = query;
+      this.siblings = siblings;
+      this.field = field;
+      this.literalText = literalText;
+    }
+
+    String getName() {
+      return field.name();
+    }
+
+    @Override
+    public String getTypeName() {
+      return literalText == null ? field.typeName() : "";
+    }
+
+    @Override
+    public @Nullable String findUntypedText() {
+      return literalText;
+    }
+
+    @Override
+    public boolean isConstant() {
+      return literalText != null;
+    }
+
+    @Override
+    public void wrapOperand(String template) {
+      JsonNode item = outerItem == null ? createOuterSelect() : outerItem;
+      SyntaxTrees.replaceExpression(item, trees.createExpression(template, item));
+    }
+
+    /** Returns this column's item in it. */
+    private JsonNode createOuterSelect() {
+      ObjectNode select = trees.createSelect("FROM (SELECT 1)");
+      ArrayNode items = select.putArray("select_list");
+      for (Column column : siblings) {
+        // A name that DuckDB derives from an expression differs in the probes of PlanGuard.
+        column.outerItem =
+            trees
+                .createExpression("#1")
+                .put("index", items.size() + 1)
+                .put("alias", column.getName());
+        items.add(column.outerItem);
+      }
+      nestQuery(query, select);
+      return items.path(siblings.indexOf(this));
+    }
+  }
+}

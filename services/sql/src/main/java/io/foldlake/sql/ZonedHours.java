@@ -1,0 +1,47 @@
+package io.foldlake.sql;
+
+import io.foldlake.sql.ScalarFunctions.Batch;
+import io.foldlake.sql.ScalarFunctions.Parameter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Defines the function that returns the start of an instant's local hour, at the instant's own
+ * offset. DuckDB truncates both occurrences of a repeated hour to the later one.
+ */
+final class ZonedHours {
+  /** Its second argument keeps the date part in the statement, since that can be a parameter. */
+  static final String FUNCTION_NAME = "__truncate_hour";
+
+  private static final long MICROS_PER_HOUR = TimeUnit.HOURS.toMicros(1);
+  private static final long INFINITY = Long.MAX_VALUE;
+
+  private ZonedHours() {}
+
+  /** Registers the function for all connections of the instance of {@code connection}. */
+  static void registerFunction(long connection) {
+    ScalarFunctions.registerFunction(
+        connection,
+        FUNCTION_NAME,
+        List.of(new Parameter("instant", "TIMESTAMPTZ"), new Parameter("part", "VARCHAR")),
+        "TIMESTAMPTZ",
+        ScalarFunctions.configureExecution(
+            arguments -> truncateBatch(Batch.openBatch(arguments[0], 1), arguments[1])));
+  }
+
+  private static void truncateBatch(Batch batch, long context) {
+    long[] instants = ScalarFunctions.readLongs(batch.arguments()[0], batch.rowCount());
+    Arrays.setAll(instants, row -> batch.isValid(row) ? instants[row] : INFINITY);
+    long[] localTimes =
+        ScalarFunctions.castValues(
+            DuckDb.getLong("context_get_factory", context), instants, "TIMESTAMPTZ", "TIMESTAMP");
+    Arrays.setAll(
+        instants,
+        row ->
+            Math.abs(instants[row]) == INFINITY
+                ? instants[row]
+                : instants[row] - Math.floorMod(localTimes[row], MICROS_PER_HOUR));
+    ScalarFunctions.writeLongs(batch.result(), instants);
+  }
+}
