@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.ArrowValues;
@@ -7,17 +8,21 @@ import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.TableWriter;
 import io.foldlake.node.LocalCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -26,11 +31,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares a cluster's results for generated queries with PostgreSQL's. Each seed is one query. */
 @Timeout(3600)
 @EnabledIfSystemProperty(named = "postgresProgramDirectory", matches = ".+")
 class SqlDifferentialTest {
+  private static final Logger LOG = LoggerFactory.getLogger(SqlDifferentialTest.class);
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
+
+  /** DuckDB has no common type for local nanoseconds and an instant in most operations. */
+  private static final Pattern DOCUMENTED_REFUSAL =
+      Pattern.compile("Binder Error: (?=.*TIMESTAMP_NS)(?=.*(WITH TIME ZONE|TIMESTAMPTZ_NS))");
+
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 600);
   private static final Map<String, Integer> ROW_COUNTS =
@@ -38,6 +52,129 @@ class SqlDifferentialTest {
   private static final List<String> LABELS = List.of("", "b", "ab", "a label of over twelve bytes");
   private static final String POSTGRES_SETTINGS =
       "\\pset null null\n\\pset fieldsep ', '\nSET jit = off; SET work_mem = '128MB';\n";
+
+  private static final int TYPED_ROW_COUNT = 300;
+
+  /** A true condition that makes a statement need every macro, and its syntax tree a rewrite. */
+  private static final String ALL_CORRECTIONS =
+      """
+      (SELECT median(n) = 1.5 AND regexp_matches(s, '(?:)a') AND strip_accents(s) = 'a'
+        AND json_merge_patch(j, j) = j AND list_select(l, [1]) = list_where(l, [true])
+        AND len(list_zip(l, l)) = 1 AND date_trunc('hour', now()) <= now()
+        AND len(range(now(), now() + i, i)) = 1 AND least(i, i) = i
+      FROM (SELECT 1.5 AS n, 'a' AS s, '{}'::JSON AS j, [{'a': 1}] AS l, INTERVAL '1 day' AS i) GROUP BY s, j, l, i)\
+      """;
+
+  @Test
+  void matchesPostgresOnEveryType(@TempDir Path clusterDirectory, @TempDir Path postgresDirectory)
+      throws IOException, SQLException {
+    Path programDirectory = Path.of(System.getProperty("postgresProgramDirectory"));
+    try (var cluster = LocalCluster.startCluster(clusterDirectory, 3, "--memory=4g");
+        var postgres = new PostgresServer(programDirectory, postgresDirectory);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
+        Connection connection =
+            DriverManager.getConnection(SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()))) {
+      loadTypedTable(client, postgres);
+      compareTypedQueries(connection, postgres);
+    }
+  }
+
+  private static void compareTypedQueries(Connection connection, PostgresServer postgres)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    List<String> refusals = new ArrayList<>();
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      TypedQueryGenerator.Query query = new TypedQueryGenerator(seed).generateQuery();
+      String setting = "SET TimeZone = '%s'; ".formatted(query.zone());
+      String description = "%nseed=%d query=%s%s".formatted(seed, setting, query.duckDb());
+      String[] expectedRows =
+          postgres
+              .runScript(POSTGRES_SETTINGS + setting + query.postgres())
+              .lines()
+              .toArray(String[]::new);
+      try {
+        String[] actualRows =
+            SqlTest.runQuery(connection, setting + forceCorrections(query.duckDb(), seed))
+                .toArray(String[]::new);
+        int rowIndex =
+            Arrays.mismatch(
+                expectedRows,
+                actualRows,
+                (expected, actual) -> isEqualRow(expected, actual, query.isApproximate()) ? 0 : 1);
+        if (rowIndex >= 0) {
+          failures.add(
+              "%s expected=%s actual=%s"
+                  .formatted(
+                      description,
+                      describeRow(expectedRows, rowIndex),
+                      describeRow(actualRows, rowIndex)));
+        }
+      } catch (SQLException e) {
+        String message =
+            String.valueOf(e.getMessage()).replaceFirst("(?s).*?(INVALID_ARGUMENT[^\n]*).*", "$1");
+        (DOCUMENTED_REFUSAL.matcher(message).find() ? refusals : failures)
+            .add(description + " error=" + message);
+      }
+    }
+    LOG.info("query_count={} refused_count={} refusals={}", SEED_COUNT, refusals.size(), refusals);
+    assertThat(failures).isEmpty();
+    assertThat(refusals.size()).isLessThanOrEqualTo(SEED_COUNT / 20);
+  }
+
+  /** The corrections of one expression must not change another, so each odd seed has them all. */
+  private static String forceCorrections(String query, int seed) {
+    return seed % 2 == 0 ? query : "SELECT * FROM (%s) WHERE %s".formatted(query, ALL_CORRECTIONS);
+  }
+
+  private static boolean isEqualRow(String expectedRow, String actualRow, boolean isApproximate) {
+    Comparator<String> comparator =
+        (expected, actual) -> {
+          if (!NUMBER.matcher(expected).matches() || !NUMBER.matcher(actual).matches()) {
+            return expected.compareTo(actual);
+          }
+          var expectedNumber = new BigDecimal(expected);
+          BigDecimal error = expectedNumber.subtract(new BigDecimal(actual)).abs();
+          double tolerance = isApproximate ? 1e-12 * (1 + expectedNumber.abs().doubleValue()) : 0;
+          return error.doubleValue() <= tolerance ? 0 : 1;
+        };
+    return Arrays.equals(expectedRow.split(", ", -1), actualRow.split(", ", -1), comparator);
+  }
+
+  private static void loadTypedTable(FoldlakeClient client, PostgresServer postgres)
+      throws IOException {
+    var random = new Random(1);
+    List<List<?>> rows = new ArrayList<>();
+    var script = new StringBuilder("CREATE TABLE typed (id BIGINT");
+    TypedColumn.COLUMNS.forEach(
+        column -> script.append(", " + column.name() + " " + column.postgresType()));
+    script.append(");\nCOPY typed FROM STDIN (NULL 'null');\n");
+    for (int id = 0; id < TYPED_ROW_COUNT; id++) {
+      List<Object> row = new ArrayList<>(List.of(id));
+      script.append(id);
+      for (TypedColumn column : TypedColumn.COLUMNS) {
+        String value = random.nextInt(8) == 0 ? null : column.pickValue(random, id);
+        row.add(
+            value != null && column.family() == TypedColumn.Family.BINARY
+                ? value.getBytes(UTF_8)
+                : value);
+        script.append('\t').append(value);
+      }
+      rows.add(row);
+      script.append('\n');
+    }
+    postgres.runScript(script + "\\.\n");
+    var schema =
+        new Schema(
+            Stream.concat(
+                    Stream.of(Field.nullable("id", MinorType.BIGINT.getType())),
+                    TypedColumn.COLUMNS.stream().map(TypedColumn::createField))
+                .toList());
+    try (TableWriter writer =
+            client.createTable("typed", schema, List.of("id"), 6, Map.of()).openWriter();
+        VectorSchemaRoot batch = ArrowValues.createBatch(schema, rows, client.getAllocator())) {
+      writer.commitRows(batch);
+    }
+  }
 
   @Test
   void matchesPostgresOnGeneratedQueries(
@@ -69,7 +206,7 @@ class SqlDifferentialTest {
               .lines()
               .sorted()
               .toArray(String[]::new);
-      String[] actualRows = readSortedRows(connection, query.duckDb());
+      String[] actualRows = readSortedRows(connection, forceCorrections(query.duckDb(), seed));
       int rowIndex = Arrays.mismatch(expectedRows, actualRows);
       if (rowIndex >= 0) {
         failures.add(
