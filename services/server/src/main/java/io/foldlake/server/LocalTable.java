@@ -4,6 +4,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.retention.PublicationTimes;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -11,6 +12,8 @@ import java.util.function.Supplier;
  *
  * @param recoveryCount rises when the table is recovered, after which a snapshot id can name
  *     another snapshot
+ * @param lookupPermits of the node, for the lookups of several keys that its gateway reads from
+ *     files
  */
 public record LocalTable(
     String tableId,
@@ -20,7 +23,8 @@ public record LocalTable(
     SnapshotLog snapshotLog,
     TableEngine engine,
     BucketStateCache bucketStates,
-    PublicationTimes publicationTimes) {
+    PublicationTimes publicationTimes,
+    Semaphore lookupPermits) {
   /** Returns the name that this node has last heard of. */
   public String tableName() {
     return nameLookup.get();

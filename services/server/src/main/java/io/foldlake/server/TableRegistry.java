@@ -18,13 +18,18 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** The tables that this node has opened. */
 public final class TableRegistry {
+  /** Twice what the unflushed files of a bucket can take in the page cache. */
+  private static final long CACHE_BYTES_PER_LOOKUP = 128 << 20;
+
   private final ServerContext context;
   private final TableMemory memory;
   private final MetadataCache metadata;
   private final SizeLimits sizeLimits;
+  private final Semaphore lookupPermits;
   private final Map<String, LocalTable> tables = new ConcurrentHashMap<>();
 
   TableRegistry(ServerContext context, Disk rowFileDisk, ServerSettings settings) {
@@ -32,6 +37,10 @@ public final class TableRegistry {
     memory = new TableMemory(settings.cacheBytes(), rowFileDisk, context.scheduler());
     metadata = new MetadataCache(settings.getMetadataBytes());
     sizeLimits = settings.sizeLimits();
+    lookupPermits =
+        new Semaphore(
+            Math.clamp(settings.cacheBytes() / CACHE_BYTES_PER_LOOKUP, 2, 2 * settings.coreCount()),
+            true);
   }
 
   /** Returns the table, reading its definition from the coordinator on first use. */
@@ -75,7 +84,8 @@ public final class TableRegistry {
                 log,
                 engine,
                 new BucketStateCache(log, metadata),
-                new PublicationTimes()));
+                new PublicationTimes(),
+                lookupPermits));
   }
 
   private static boolean isCurrent(LocalTable table, long term) {

@@ -180,11 +180,7 @@ public final class Compaction {
       }
       SliceWriter.Segment segment = writer.startSegment(getBucket(), isResident);
       mergeOutput.setSegment(segment);
-      new RunMerger(
-              inputsByRun.values().stream()
-                  .map(inputs -> new RunCursor(store, schema, inputs))
-                  .toList(),
-              mergeOutput)
+      new RunMerger(RunCursor.openCursors(store, schema, inputsByRun.values()), mergeOutput)
           .mergeRuns();
       sectionSlices.add(segment.getSlices());
     }

@@ -7,7 +7,9 @@ import io.foldlake.table.files.SliceReader;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.read.DeletionVector;
+import io.foldlake.table.read.ReaderMemory;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +20,37 @@ final class RunCursor {
   /** A slice to merge, its mapping, and its rows that belong to other buckets. */
   record Input(Slice slice, RowMapping mapping, RoaringBitmap foreignRows) {}
 
+  private static final long MAX_PAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private final SliceStore store;
   private final TableSchema schema;
   private final Iterator<Input> inputs;
+  private final boolean readsAhead;
   private @Nullable Input input;
   private @Nullable SliceReader reader;
   private @Nullable DeletionVector deletionVector;
 
-  RunCursor(SliceStore store, TableSchema schema, List<Input> inputs) {
+  /**
+   * Returns a cursor for each run. Each holds a page of every column, which in a wide table is most
+   * of a file. If those exceed the budget of a merge, the cursors hold only their batches.
+   */
+  static List<RunCursor> openCursors(
+      SliceStore store, TableSchema schema, Collection<List<Input>> runs) {
+    var memory = new ReaderMemory(schema.columns());
+    long pageBytes = 0;
+    for (List<Input> inputs : runs) {
+      pageBytes +=
+          inputs.stream()
+              .mapToLong(input -> memory.estimatePageBytes(input.slice()))
+              .max()
+              .orElse(0);
+    }
+    boolean readsAhead = pageBytes <= MAX_PAGE_BYTES;
+    return runs.stream().map(inputs -> new RunCursor(store, schema, inputs, readsAhead)).toList();
+  }
+
+  private RunCursor(SliceStore store, TableSchema schema, List<Input> inputs, boolean readsAhead) {
+    this.readsAhead = readsAhead;
     this.store = store;
     this.schema = schema;
     this.inputs = inputs.iterator();
@@ -51,6 +76,9 @@ final class RunCursor {
             slice.tombstoneCount() == 0
                 && input.mapping().startVector().getCardinality() == slice.rowCount();
         reader = isObsolete ? null : new SliceReader(store, schema, slice);
+        if (reader != null && !readsAhead) {
+          reader.disableReadAhead();
+        }
         deletionVector = new DeletionVector(input.mapping().startVector());
       } else {
         return null;

@@ -43,6 +43,7 @@ public final class SliceReader {
   private final Slice slice;
   private final boolean readsOnlyKeys;
   private final int batchRowCount;
+  private boolean keepsPages = true;
   private @Nullable RowReader reader;
   private int nextRow;
 
@@ -73,6 +74,11 @@ public final class SliceReader {
     this.slice = slice;
   }
 
+  /** Makes each batch read its pages again, so that the reader holds none between two batches. */
+  public void disableReadAhead() {
+    keepsPages = false;
+  }
+
   /** Returns the next batch, or null at the end. */
   public @Nullable Batch readBatch() {
     if (nextRow == slice.rowCount()) {
@@ -82,7 +88,7 @@ public final class SliceReader {
     long meanRowBytes = slice.decodedBytes() / slice.rowCount();
     boolean defersValues = readsOnlyKeys || meanRowBytes > store.getLimits().getBatchBytes();
     if (reader == null) {
-      ResidentFile resident = store.findResidentFile(schema, slice);
+      ResidentFile resident = nextRow == 0 ? store.findResidentFile(schema, slice) : null;
       if (resident != null) {
         nextRow = slice.rowCount();
         return new Batch(
@@ -102,8 +108,8 @@ public final class SliceReader {
                   defersValues ? RowEncoder.NONE : store.getDictionaries().getEncoder(schema),
                   slice.firstRow() + slice.rowCount(),
                   false);
-      if (readsOnlyKeys) {
-        reader.limitReadAhead(KEY_READ_AHEAD_BATCH_COUNT * batchRowCount);
+      if (readsOnlyKeys || !keepsPages) {
+        reader.limitReadAhead(keepsPages ? KEY_READ_AHEAD_BATCH_COUNT * batchRowCount : 0);
       }
     }
     int firstRow = nextRow;
@@ -111,12 +117,16 @@ public final class SliceReader {
     int fromRow = slice.firstRow() + firstRow;
     int toRow = slice.firstRow() + nextRow;
     RowBatch rows = reader.readRows(fromRow, toRow);
+    BitSet tombstones = reader.readTombstones(fromRow, toRow);
+    if (!keepsPages || nextRow == slice.rowCount()) {
+      reader = null;
+    }
     return new Batch(
         firstRow,
         defersValues ? () -> readLargeRows(fromRow, toRow, meanRowBytes) : () -> rows,
         defersValues ? meanRowBytes : rows.getSizeBytes(),
         KeyColumn.encodeKeys(schema, defersValues ? rows : rows.selectColumns(schema.keyIndexes())),
-        reader.readTombstones(fromRow, toRow),
+        tombstones,
         0,
         rows.rowCount());
   }

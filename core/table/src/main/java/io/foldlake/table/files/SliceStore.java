@@ -7,6 +7,7 @@ import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.EncodedFile;
 import io.foldlake.format.parquet.PageCache;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.SharedLoads;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ public final class SliceStore {
   private final SizeLimits limits;
   private final Caches caches;
   private final TableDictionaries dictionaries;
+  private final SharedLoads<ObjectRef, DataFile> fileOpenings = new SharedLoads<>();
 
   public SliceStore(TableObjects objects, SizeLimits limits, Caches caches) {
     this.objects = objects;
@@ -109,6 +111,15 @@ public final class SliceStore {
   }
 
   public DataFile openFile(ObjectRef file) {
+    DataFile cached = findOpenFile(file);
+    if (cached != null) {
+      return cached;
+    }
+    // Opening an unflushed file decompresses all its pages, so its callers share that too.
+    return file.isChangelog() ? fileOpenings.loadValue(file, () -> loadFile(file)) : loadFile(file);
+  }
+
+  private DataFile loadFile(ObjectRef file) {
     DataFile cached = findOpenFile(file);
     if (cached != null) {
       return cached;

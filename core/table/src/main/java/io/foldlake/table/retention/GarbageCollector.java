@@ -1,7 +1,9 @@
 package io.foldlake.table.retention;
 
 import io.foldlake.common.KeyHash;
+import io.foldlake.runtime.LoadingCache;
 import io.foldlake.store.ObjectStore;
+import io.foldlake.table.manifest.IndexEntry;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
@@ -16,15 +18,15 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Deletes the objects of one table that no reader can be given. The caller raises floors first, and
@@ -37,15 +39,18 @@ public final class GarbageCollector {
   /** Further unreferenced objects are left to the next collection. */
   private static final int MAX_ORPHAN_COUNT = 1 << 18;
 
+  private static final int LISTED_SNAPSHOT_COUNT = 2;
+
   private final String tableId;
   private final SnapshotLog snapshotLog;
   private final ObjectStore store;
 
   /**
-   * The objects of the floor and tagged snapshots of the last expiry, most of which the next one
-   * needs.
+   * The objects of the last snapshots that expiry has listed, least recently used first. It passes
+   * snapshots in order and needs two at a time, also in the next call, however many are tagged.
    */
-  private Map<Long, Set<ObjectRef>> objectsBySnapshotId = new TreeMap<>();
+  private final LoadingCache<Long, Set<ObjectRef>> objectsBySnapshotId =
+      new LoadingCache<>(LISTED_SNAPSHOT_COUNT, _ -> 1);
 
   /** The unflushed files of the floor snapshot that expiry has seen the changelog floor pass. */
   private final Set<ObjectRef> expiredChangelogFiles = new HashSet<>();
@@ -213,34 +218,37 @@ public final class GarbageCollector {
 
   /**
    * The snapshots that name an object are consecutive. So an object of an expired snapshot is live
-   * only if the new floor, a tag among the expired snapshots or the last tag before them names it.
-   * An unflushed file of {@code previousFloor} is also live until the changelog floor passes it.
+   * only if the nearest retained snapshot before or after that one names it. An unflushed file of
+   * {@code previousFloor} is also live until the changelog floor passes it.
    */
   private void expireSnapshots(long previousFloor, Retention current, BatchDeleter deleter) {
     Snapshot head = current.head();
     NavigableSet<Long> retainedIds = collectBaseIds(current);
-    long firstRetainedId =
-        Objects.requireNonNullElse(retainedIds.floor(previousFloor), previousFloor);
-    Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
-    for (long snapshotId : retainedIds.subSet(firstRetainedId, current.snapshotFloor() + 1)) {
-      retainedObjects.put(snapshotId, listObjects(head, snapshotId));
-    }
-    Set<ObjectRef> previousObjects = listObjects(head, previousFloor);
-    objectsBySnapshotId = retainedObjects;
-    Consumer<ObjectRef> deleteIfUnreferenced =
-        object -> {
-          boolean isInChangelog =
-              object.isChangelog()
-                  && current.changelogFloor() < previousFloor
-                  && !expiredChangelogFiles.contains(object);
-          if (!isInChangelog
-              && retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
-            deleter.addObject(object);
-          }
+    LongFunction<Consumer<ObjectRef>> createSweep =
+        snapshotId -> {
+          List<Set<ObjectRef>> retainedObjects =
+              Stream.of(retainedIds.floor(snapshotId), retainedIds.ceiling(snapshotId))
+                  .filter(Objects::nonNull)
+                  .map(retainedId -> listObjects(head, retainedId))
+                  .toList();
+          return object -> {
+            boolean isInChangelog =
+                object.isChangelog()
+                    && current.changelogFloor() < previousFloor
+                    && !expiredChangelogFiles.contains(object);
+            if (!isInChangelog
+                && retainedObjects.stream().noneMatch(objects -> objects.contains(object))) {
+              deleter.addObject(object);
+            }
+          };
         };
-    previousObjects.forEach(deleteIfUnreferenced);
-    visitAddedObjects(head, previousFloor + 1, current.snapshotFloor() - 1, deleteIfUnreferenced);
-    expiredChangelogFiles.retainAll(retainedObjects.get(current.snapshotFloor()));
+    listObjects(head, previousFloor).forEach(createSweep.apply(previousFloor));
+    snapshotLog.visitEntries(
+        head,
+        previousFloor + 1,
+        current.snapshotFloor() - 1,
+        entry -> visitAddedObjects(entry, createSweep.apply(entry.summary().snapshotId())));
+    expiredChangelogFiles.retainAll(listObjects(head, current.snapshotFloor()));
   }
 
   /**
@@ -249,16 +257,15 @@ public final class GarbageCollector {
    */
   private void expireChangelog(long previousFloor, Retention current, BatchDeleter deleter) {
     NavigableSet<Long> retainedIds = collectBaseIds(current);
-    Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
     snapshotLog.visitEntries(
         current.head(),
         previousFloor + 1,
         current.changelogFloor(),
         entry -> {
           Set<ObjectRef> liveObjects =
-              retainedObjects.computeIfAbsent(
-                  Objects.requireNonNull(retainedIds.ceiling(entry.summary().snapshotId())),
-                  snapshotId -> listObjects(current.head(), snapshotId));
+              listObjects(
+                  current.head(),
+                  Objects.requireNonNull(retainedIds.ceiling(entry.summary().snapshotId())));
           ChangelogFile.streamObjects(entry.summary().changelogFiles())
               .forEach(object -> {
                 if (liveObjects.contains(object)) {
@@ -278,25 +285,23 @@ public final class GarbageCollector {
   }
 
   private Set<ObjectRef> listObjects(Snapshot head, long snapshotId) {
-    Set<ObjectRef> objects = objectsBySnapshotId.get(snapshotId);
-    return objects != null
-        ? objects
-        : snapshotLog.listObjects(snapshotLog.loadEarlierSnapshot(head, snapshotId));
+    return objectsBySnapshotId.getValue(
+        snapshotId,
+        () -> snapshotLog.listObjects(snapshotLog.loadEarlierSnapshot(head, snapshotId)));
   }
 
   private void visitAddedObjects(
       Snapshot head, long firstSnapshotId, long lastSnapshotId, Consumer<ObjectRef> visitor) {
     snapshotLog.visitEntries(
-        head,
-        firstSnapshotId,
-        lastSnapshotId,
-        entry -> {
-          visitor.accept(entry.manifest());
-          // The changelog floor keeps the unflushed files of these snapshots.
-          entry.summary().addedObjects().stream()
-              .filter(object -> !object.isChangelog())
-              .forEach(visitor);
-        });
+        head, firstSnapshotId, lastSnapshotId, entry -> visitAddedObjects(entry, visitor));
+  }
+
+  private static void visitAddedObjects(IndexEntry entry, Consumer<ObjectRef> visitor) {
+    visitor.accept(entry.manifest());
+    // The changelog floor keeps the unflushed files of this snapshot.
+    entry.summary().addedObjects().stream()
+        .filter(object -> !object.isChangelog())
+        .forEach(visitor);
   }
 
   /**

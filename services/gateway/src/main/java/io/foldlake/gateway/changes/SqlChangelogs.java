@@ -1,6 +1,8 @@
 package io.foldlake.gateway.changes;
 
+import io.foldlake.changelog.ChangeFilter;
 import io.foldlake.changelog.ChangelogBatch;
+import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads changelogs for queries, without the cache that live readers depend on. */
 public record SqlChangelogs(Scheduler scheduler) implements ChangelogAccess {
@@ -47,9 +50,40 @@ public record SqlChangelogs(Scheduler scheduler) implements ChangelogAccess {
                     () -> startRead(table, id, files), scheduler.getExecutor(WorkClass.BULK)));
       }
       CompletableFuture<Stream<ChangelogBatch>> started = startedReads.remove(snapshotId);
-      return (started == null ? startRead(table, snapshotId, files) : Futures.join(started))
-          .map(batch -> batch.decodeRows(columns))
-          .iterator();
+      return decodeBatches(
+          (started == null ? startRead(table, snapshotId, files) : Futures.join(started))
+              .iterator(),
+          columns);
+    };
+  }
+
+  /** Divides a batch that the nulls of columns that were added since would make too large. */
+  private static Iterator<RowBatch> decodeBatches(
+      Iterator<ChangelogBatch> batches, List<ColumnDefinition> columns) {
+    var filter = new ChangeFilter(columns, List.of(), false);
+    return new Iterator<>() {
+      private ChangeFilter.@Nullable Selection selection;
+
+      @Override
+      public boolean hasNext() {
+        return selection != null || batches.hasNext();
+      }
+
+      @Override
+      public RowBatch next() {
+        if (selection == null) {
+          ChangelogBatch batch = batches.next();
+          Map<ColumnDefinition, Column> decodedColumns = new HashMap<>();
+          selection =
+              filter.selectChanges(
+                  batch,
+                  column -> decodedColumns.computeIfAbsent(column, batch::decodeColumn),
+                  IntStream.range(0, batch.getRowCount()).toArray());
+        }
+        RowBatch rows = selection.decodeNextRows(columns);
+        selection = selection.hasRemainingRows() ? selection : null;
+        return rows;
+      }
     };
   }
 

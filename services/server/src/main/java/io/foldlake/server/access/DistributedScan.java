@@ -50,7 +50,9 @@ final class DistributedScan implements PlanResults {
   /** A stream may hold a result of this size without reserving memory. */
   private static final int SMALL_RESULT_BYTES = 64 << 10;
 
-  private static final int RESULT_BUDGET_BYTES = 24 << 20;
+  /** A node runs at least four queries at once. */
+  private static final int RESULT_BUDGET_BYTES =
+      (int) Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 48);
 
   /** The table of a scan. {@code bucketOwners} returns an empty list if unknown. */
   record Target(

@@ -244,7 +244,7 @@ final class LookupRouter {
     CompletableFuture<TableEngine.LookupResult> response = call.response();
     RowBatch keyRows = call.keyRows();
     if (response == null) {
-      return lookUpLocally(lookup.snapshot(), keyRows);
+      return readFiles(lookup.snapshot(), keyRows);
     }
     if (response.state() == Future.State.SUCCESS) {
       return response.resultNow();
@@ -261,13 +261,29 @@ final class LookupRouter {
           .selectKeys(0, keyRows.rowCount());
     }
     if (!hasLargeBuckets(lookup.snapshot())) {
-      return lookUpLocally(lookup.snapshot(), keyRows);
+      return readFiles(lookup.snapshot(), keyRows);
     }
     coldReadPermits.acquireUninterruptibly();
     try {
-      return lookUpLocally(lookup.snapshot(), keyRows);
+      return readFiles(lookup.snapshot(), keyRows);
     } finally {
       coldReadPermits.release();
+    }
+  }
+
+  /**
+   * Limits the node's concurrent lookups of several keys. Each can hold the pages of 64 files, and
+   * those of many tables would evict each other's converted files.
+   */
+  private TableEngine.LookupResult readFiles(LookupSnapshot snapshot, RowBatch keyRows) {
+    if (keyRows.rowCount() == 1) {
+      return lookUpLocally(snapshot, keyRows);
+    }
+    table.lookupPermits().acquireUninterruptibly();
+    try {
+      return lookUpLocally(snapshot, keyRows);
+    } finally {
+      table.lookupPermits().release();
     }
   }
 
