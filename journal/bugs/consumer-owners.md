@@ -27,3 +27,5 @@ Expected to fail: `TableRecordTest.acceptsJobAfterAdministratorMovedConsumerWith
 
 **Tests.** `AccessControlTest.letsOnlyItsTokenNameOrAnAdministratorChangeAConsumerOrPin`; expected to fail:
 `UnboundedRetentionScenarioTest.limitsARenewedPinByConsumerMaxLag`.
+
+The second open item is fixed in [consumer-without-owner](consumer-without-owner.md).

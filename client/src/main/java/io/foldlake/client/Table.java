@@ -381,8 +381,21 @@ public final class Table {
     setConsumer(consumer, resolvePosition(position), false);
   }
 
+  /**
+   * As {@link #setConsumer}, and gives the consumer to the token name {@code owner}. Needs the
+   * right {@code admin}.
+   */
+  public void assignConsumer(String consumer, ChangelogPosition position, String owner) {
+    setConsumer(consumer, resolvePosition(position), false, owner);
+  }
+
   /** With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. */
   void setConsumer(String consumer, long snapshotId, boolean keepsSnapshot) {
+    setConsumer(consumer, snapshotId, keepsSnapshot, null);
+  }
+
+  private void setConsumer(
+      String consumer, long snapshotId, boolean keepsSnapshot, @Nullable String owner) {
     consumerVersions.put(
         consumer,
         runConditionalAction(
@@ -393,7 +406,9 @@ public final class Table {
             "snapshot_id",
             snapshotId,
             "keep_snapshot",
-            keepsSnapshot ? true : null));
+            keepsSnapshot ? true : null,
+            "owner",
+            owner));
   }
 
   public Optional<ConsumerDescription> findConsumer(String consumer) {

@@ -1,5 +1,6 @@
 package io.foldlake.cli;
 
+import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.Map;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foldlake consumer}. */
@@ -48,13 +50,28 @@ final class ConsumerCommand {
         description = "The last processed snapshot or commit time. Default: the latest.")
     @Nullable String positionText;
 
+    @Option(
+        names = "--owner",
+        paramLabel = "TOKEN_NAME",
+        description =
+            "Give the consumer to this token name. Without a position, an existing one does not move.")
+    @Nullable String owner;
+
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
       long position =
           positionText != null
               ? resolvePosition(table, positionText)
-              : table.describeTable().snapshotId();
-      table.setConsumer(consumer, table.createPosition(position));
+              : table
+                  .findConsumer(consumer)
+                  .filter(_ -> owner != null)
+                  .map(ConsumerDescription::snapshotId)
+                  .orElseGet(() -> table.describeTable().snapshotId());
+      if (owner == null) {
+        table.setConsumer(consumer, table.createPosition(position));
+      } else {
+        table.assignConsumer(consumer, table.createPosition(position), owner);
+      }
       printer.printResult(
           Map.of("consumer", consumer, "snapshot_id", position),
           "Consumer %s is at snapshot %d".formatted(consumer, position));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LogEntry(long timeMillis, @Nullable RequestId requestId, Command command) {
   private static final RecordEnvelope<LogEntry> ENVELOPE =
-      new RecordEnvelope<>("FLCE", 5, LogEntry.class);
+      new RecordEnvelope<>("FLCE", 6, LogEntry.class);
 
   public byte[] encodeEntry() {
     return ENVELOPE.encodeRecord(this);

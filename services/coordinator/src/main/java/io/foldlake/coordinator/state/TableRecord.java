@@ -397,8 +397,7 @@ final class TableRecord {
     checkCapacity("consumerCount", consumers, command.consumerName(), Limits.MAX_CONSUMER_COUNT);
     String subject = "consumer=" + command.consumerName();
     ConsumerPosition previous = consumers.get(command.consumerName());
-    String owner =
-        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    String owner = authorizeConsumerChange(command.requester(), command.consumerName());
     long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
     if (isOutdated(command.expectedVersion(), previousVersion)) {
       return createNameOutcome(false, previousVersion);
@@ -415,8 +414,7 @@ final class TableRecord {
   private Outcome deleteConsumer(Command.DeleteConsumer command, long version) {
     String subject = "consumer=" + command.consumerName();
     ConsumerPosition previous = consumers.get(command.consumerName());
-    var _ =
-        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    var _ = authorizeConsumerChange(command.requester(), command.consumerName());
     long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
     if (isOutdated(command.expectedVersion(), previousVersion)) {
       return createNameOutcome(false, previousVersion);
@@ -439,6 +437,16 @@ final class TableRecord {
 
   private static boolean isOutdated(@Nullable Long expected, long actual) {
     return expected != null && expected != actual;
+  }
+
+  private @Nullable String authorizeConsumerChange(
+      @Nullable Requester requester, String consumerName) {
+    ConsumerPosition previous = consumers.get(consumerName);
+    if (requester != null && previous != null && previous.owner() == null) {
+      return requester.authorizeUnownedChange(consumerName);
+    }
+    return authorizeChange(
+        requester, "consumer=" + consumerName, previous == null ? null : previous.owner());
   }
 
   private static @Nullable String authorizeChange(

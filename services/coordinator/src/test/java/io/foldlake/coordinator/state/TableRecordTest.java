@@ -6,11 +6,11 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.Requester;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of pins, and the versions of deleted consumers, tags and pins. */
 class TableRecordTest {
@@ -79,7 +79,6 @@ class TableRecordTest {
   }
 
   @Test
-  @ExpectedToFail("the first update of a consumer without an owner assigns its token name")
   void acceptsJobAfterAdministratorMovedConsumerWithoutOwner() {
     applyCommand(new Command.SetConsumer(TABLE_ID, "job", 0, 0L));
     var administrator = new Requester("", true, null, null);
@@ -87,6 +86,33 @@ class TableRecordTest {
     var job = new Requester("job", false, null, null);
     Outcome outcome = applyCommand(new Command.SetConsumer(TABLE_ID, "job", 0, null, false, job));
     assertThat(outcome.errorCode()).isNull();
+  }
+
+  private @Nullable ErrorCode moveConsumer(Requester requester) {
+    return applyCommand(new Command.SetConsumer(TABLE_ID, "billing", 0, null, false, requester))
+        .errorCode();
+  }
+
+  @Test
+  void refusesForeignChangesOfAConsumerWithoutOwner() {
+    assertThat(moveConsumer(Requester.UNRESTRICTED)).isNull();
+    var dashboard = new Requester("dashboard", false, null, null);
+    var job = new Requester("job", false, null, null);
+    assertThat(moveConsumer(dashboard)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(
+            applyCommand(new Command.DeleteConsumer(TABLE_ID, "billing", null, dashboard))
+                .errorCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(moveConsumer(new Requester("", true, "job", null))).isNull();
+    assertThat(moveConsumer(job)).isNull();
+    assertThat(moveConsumer(dashboard)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void replaysTheFirstOwnerOfFormatVersion5() {
+    assertThat(moveConsumer(Requester.UNRESTRICTED)).isNull();
+    assertThat(moveConsumer(new Requester("job", false, null, null, false))).isNull();
+    assertThat(state.listTables().getFirst().consumers().get("billing").owner()).isEqualTo("job");
   }
 
   @Test
