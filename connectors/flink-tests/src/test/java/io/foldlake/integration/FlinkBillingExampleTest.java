@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,8 +8,13 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FlinkBillingExampleTest {
   @TempDir private Path directory;
   private final FlinkTestCluster cluster;
+  private final Map<String, String> environment = new HashMap<>();
 
   FlinkBillingExampleTest(FlinkTestCluster cluster) {
     this.cluster = cluster;
@@ -35,6 +42,7 @@ class FlinkBillingExampleTest {
             .redirectOutput(directory.resolve(logName).toFile());
     builder.environment().put("FOLDLAKE_ENDPOINT", cluster.getEndpoints());
     builder.environment().put("JAVA_TOOL_OPTIONS", "-Xmx1g -Djava.io.tmpdir=" + directory);
+    builder.environment().putAll(environment);
     return builder.start();
   }
 
@@ -52,6 +60,49 @@ class FlinkBillingExampleTest {
   private static void copyDirectory(Path source, Path target) throws Exception {
     assertThat(new ProcessBuilder("cp", "-R", source + "/.", target.toString()).start().waitFor())
         .isZero();
+  }
+
+  /** Returns the rights of the token {@code billing} that a page creates, by table. */
+  private static Map<String, String> readDocumentedRights(String page) throws IOException {
+    String text = Files.readString(ProcessCluster.PROJECT_ROOT.resolve(page));
+    String command =
+        text.lines()
+            .filter(line -> line.contains("token create billing"))
+            .findFirst()
+            .orElseThrow();
+    return Pattern.compile("--(read|write|admin) '?([\\w*]+)")
+        .matcher(command)
+        .results()
+        .collect(toMap(right -> right.group(2), right -> right.group(1)));
+  }
+
+  @Test
+  void runsWithDocumentedToken(@TempDir Path clusterDirectory) throws Exception {
+    Map<String, String> rights = readDocumentedRights("docs/operating/deployment.md");
+    try (var secured = new SecuredCluster(clusterDirectory, 1, "1g")) {
+      var integer = new ArrowType.Int(64, true);
+      secured.admin.createTable(
+          "shipments",
+          new Schema(
+              List.of(
+                  Field.notNullable("shipment_id", integer),
+                  Field.nullable("customer_id", integer),
+                  Field.nullable("charge", integer))),
+          List.of("shipment_id"),
+          2,
+          Map.of());
+      Path tokenFile = directory.resolve("billing.token");
+      Files.writeString(tokenFile, secured.admin.createToken("billing", rights).token());
+      environment.put("FOLDLAKE_ENDPOINT", secured.getEndpoint(0));
+      environment.put("FOLDLAKE_CA_FILE", secured.credentials.getCaFile().toString());
+      environment.put("FOLDLAKE_TOKEN_FILE", tokenFile.toString());
+
+      Path occupiedPath = Files.createFile(directory.resolve("state"));
+      checkVerification(2, "choose another --state-dir");
+      Files.delete(occupiedPath);
+      checkVerification(0, "customer_count=0 difference_count=0");
+    }
+    assertThat(readDocumentedRights("examples/billing/README.md")).isEqualTo(rights);
   }
 
   @Test

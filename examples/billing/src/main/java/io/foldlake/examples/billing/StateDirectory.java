@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -24,9 +25,14 @@ final class StateDirectory implements AutoCloseable {
   private final FileChannel pauseLockFile;
 
   StateDirectory(Path directory) throws IOException {
-    checkpointDirectory = Files.createDirectories(directory.resolve("checkpoints"));
-    jobLockFile = FileChannel.open(directory.resolve("job.lock"), CREATE, WRITE);
-    pauseLockFile = FileChannel.open(directory.resolve("pause.lock"), CREATE, WRITE);
+    try {
+      checkpointDirectory = Files.createDirectories(directory.resolve("checkpoints"));
+      jobLockFile = FileChannel.open(directory.resolve("job.lock"), CREATE, WRITE);
+      pauseLockFile = FileChannel.open(directory.resolve("pause.lock"), CREATE, WRITE);
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "Cannot write to directory=" + directory + "; choose another --state-dir", e);
+    }
   }
 
   Path getCheckpointDirectory() {
