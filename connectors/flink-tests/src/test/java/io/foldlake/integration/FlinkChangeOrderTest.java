@@ -2,12 +2,16 @@ package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.client.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.jobgraph.JobGraph;
+import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
@@ -78,6 +82,52 @@ class FlinkChangeOrderTest {
       settings.put("execution.state-recovery.path", cluster.stopWithSavepoint(job));
       assertThat(cluster.scanRows("idle_copy")).hasSameElementsAs(cluster.scanRows("idle_source"));
     }
+  }
+
+  /** Without chaining, every edge can connect two parallelisms. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsOrderWhenVerticesAreRescaledSeparately(boolean isChainingEnabled) throws Exception {
+    String source = "rescaled_source_" + isChainingEnabled;
+    String target = "rescaled_target_" + isChainingEnabled;
+    createTable(source, "'bucket_count' = '2'");
+    createTable(target, "'bucket_count' = '2'");
+    settings.put("parallelism.default", "1");
+    settings.put("pipeline.operator-chaining.enabled", String.valueOf(isChainingEnabled));
+    String insert =
+        "INSERT INTO %s /*+ OPTIONS('sink.disjoint-keys' = 'true') */ SELECT * FROM %s /*+"
+            + " OPTIONS('scan.consumer' = 'half%3$d') */ WHERE MOD(id, 2) = %3$d";
+    JobGraph graph =
+        FlinkTestCluster.planJob(
+            cluster.createEnvironment("streaming", settings),
+            insert.formatted(target, source, 0),
+            insert.formatted(target, source, 1));
+    int index = 0;
+    for (JobVertex vertex : graph.getVerticesSortedTopologicallyFromSources()) {
+      if (!vertex.isInputVertex()) {
+        vertex.setParallelism(2 + index++ % 3);
+      }
+    }
+    JobClient job = cluster.submitJob(graph);
+    for (int round = 0; round < 4; round++) {
+      commitRound(source, round);
+      cluster.awaitConsumer(job, source, "half0");
+      cluster.awaitConsumer(job, source, "half1");
+    }
+    cluster.stopWithSavepoint(job);
+    assertThat(cluster.scanRows(target)).hasSameElementsAs(cluster.scanRows(source));
+    // Two subtasks that commit the halves of an update can also finish in the right order.
+    assertThat(IntStream.range(0, 4).filter(writerIndex -> hasWriter(target, writerIndex)))
+        .hasSizeLessThanOrEqualTo(1);
+  }
+
+  private boolean hasWriter(String tableName, int writerIndex) {
+    Table table = cluster.client.openTable(tableName);
+    List<String> writerIds = new ArrayList<>();
+    table.visitWriters(
+        table.describeTable().snapshotId(),
+        writers -> writers.forEach(writer -> writerIds.add(writer.writerId())));
+    return writerIds.stream().anyMatch(id -> id.endsWith("-" + writerIndex));
   }
 
   /** The remedies that the refusal of overlapping statements names. */

@@ -3,15 +3,22 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.PlanReference;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.catalog.GenericInMemoryCatalog;
 import org.apache.flink.table.factories.Factory;
+import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -91,6 +98,64 @@ class FlinkPlanCheckTest {
       assertRefused(UPSERT_INSERT + query, "needs before-images");
       assertAccepted("INSERT INTO offers " + query);
     }
+  }
+
+  @Test
+  void refusesEventTimeWindowWithoutHint() {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE timed (arrival AS PROCTIME(), offered_at AS TO_TIMESTAMP_LTZ(price, 3),"
+            + " WATERMARK FOR offered_at AS offered_at) LIKE offers");
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE late_offers WITH ('sink.allow-late-changes' = 'true') LIKE offers");
+    for (String window :
+        List.of(
+            "TABLE(TUMBLE(TABLE timed, DESCRIPTOR(%s), INTERVAL '1' HOUR)) GROUP BY id, window_start, window_end",
+            "timed GROUP BY id, SESSION(%s, INTERVAL '1' HOUR)")) {
+      String insert = "INSERT INTO %s SELECT id, COUNT(*), SUM(price) FROM " + window;
+      assertRefused(insert.formatted("offers", "offered_at"), "a closed window ignores");
+      assertAccepted(insert.formatted("late_offers", "offered_at"));
+      assertAccepted(insert.formatted("offers", "arrival"));
+    }
+  }
+
+  @Test
+  void refusesWatermarkThatDataStreamAssignsBeforeStatefulOperator() {
+    var streams = (StreamTableEnvironment) tables;
+    DataStream<Row> changes =
+        streams
+            .toChangelogStream(tables.from("offers"))
+            .assignTimestampsAndWatermarks(WatermarkStrategy.forMonotonousTimestamps());
+    DataStream<Row> windows =
+        changes
+            .windowAll(TumblingEventTimeWindows.of(Duration.ofHours(1)))
+            .reduce((first, second) -> second);
+    Schema schema = Schema.newBuilder().primaryKey("id").build();
+    tables.createTemporaryView("changes", streams.fromChangelogStream(changes, schema));
+    tables.createTemporaryView("windows", streams.fromChangelogStream(windows, schema));
+    assertThat(tables.explainSql("INSERT INTO offers SELECT * FROM changes")).contains("Sink(");
+    assertThatThrownBy(() -> tables.explainSql("INSERT INTO offers SELECT * FROM windows"))
+        .hasStackTraceContaining("assigns a watermark after a Foldlake source");
+  }
+
+  @Test
+  void refusesWatermarkAlignment() {
+    assertThatThrownBy(() ->
+            tables.explainSql(
+                "SELECT * FROM offers /*+ OPTIONS('scan.watermark.alignment.group' = 'all',"
+                    + " 'scan.watermark.alignment.max-drift' = '1 min') */"))
+        .hasStackTraceContaining("cannot align its watermarks");
+  }
+
+  @Test
+  void refusesStopThatLookupOfEndlessSourceCannotConfirm() {
+    String insert =
+        "INSERT INTO offers SELECT a.id, a.lane, b.price FROM (SELECT x.id, y.lane, PROCTIME() AS arrival"
+            + " FROM offers /*+ OPTIONS('scan.consumer' = 'job', 'scan.stop-snapshot-id' = '1') */ AS x"
+            + " JOIN offers %s AS y ON x.id = y.id) AS a"
+            + " LEFT JOIN offers FOR SYSTEM_TIME AS OF a.arrival AS b ON a.lane = b.id";
+    assertThatThrownBy(() -> tables.explainSql(insert.formatted("")))
+        .hasStackTraceContaining("consumer=job could show its scan.stop-snapshot-id");
+    assertAccepted(insert.formatted("/*+ OPTIONS('scan.stop-snapshot-id' = '2') */"));
   }
 
   @Test

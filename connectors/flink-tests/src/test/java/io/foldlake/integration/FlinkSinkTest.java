@@ -3,19 +3,24 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.JobVertex;
+import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements and jobs that must not damage the table that they write. */
@@ -69,6 +74,39 @@ class FlinkSinkTest {
     }
   }
 
+  /** The later queries pass the rounded value through an exchange, or into the state of a join. */
+  @ParameterizedTest
+  @CsvSource({"batch, 12", "streaming, 12", "batch, 30"})
+  void keepsValueThatIsRoundedToDigitsOfColumn(String mode, int precision) throws Exception {
+    var tables =
+        cluster.createEnvironment(mode, Map.of("table.exec.sink.require-on-conflict", "false"));
+    tables.executeSql(
+        ("CREATE TEMPORARY VIEW rounded AS SELECT digits, ROUND(amount, digits) AS nearest, TRUNCATE(amount, digits)"
+                + " AS lower_bound FROM (SELECT digits, CAST(1234.56 AS DECIMAL(%d, 2)) AS amount"
+                + " FROM (VALUES (0), (1), (2)) AS t(digits))")
+            .formatted(precision));
+    List<String> queries =
+        List.of(
+            "SELECT * FROM rounded",
+            "SELECT digits, MAX(nearest), MIN(lower_bound) FROM rounded GROUP BY digits",
+            "SELECT a.digits, a.nearest, b.lower_bound FROM rounded AS a JOIN rounded AS b ON a.digits = b.digits",
+            "SELECT a.digits, a.nearest, b.lower_bound FROM (SELECT digits, ROUND(MAX(nearest), digits) AS nearest"
+                + " FROM rounded GROUP BY digits) AS a JOIN rounded AS b ON a.digits = b.digits");
+    for (String query : queries) {
+      String name = "rounded_%s_%d_%d".formatted(mode, precision, queries.indexOf(query));
+      batch.executeSql(
+          "CREATE TABLE %s (digits INT PRIMARY KEY NOT ENFORCED, nearest DECIMAL(%2$d, 2), lower_bound DECIMAL(%2$d, 2))"
+              .formatted(name, precision));
+      tables.executeSql("INSERT INTO " + name + " " + query).await();
+      assertThat(cluster.scanRows(name))
+          .as(query)
+          .containsExactlyInAnyOrder(
+              List.of(0, new BigDecimal("1235.00"), new BigDecimal("1234.00")),
+              List.of(1, new BigDecimal("1234.60"), new BigDecimal("1234.50")),
+              List.of(2, new BigDecimal("1234.56"), new BigDecimal("1234.56")));
+    }
+  }
+
   @Test
   void refusesNegativeTimeBeforeItIsCheckpointed() {
     batch.executeSql("CREATE TABLE births (id INT PRIMARY KEY NOT ENFORCED, born_at TIMESTAMP(3))");
@@ -115,6 +153,75 @@ class FlinkSinkTest {
     batch.executeSql("ALTER TABLE added_fields ADD " + column);
     assertThat(batch.from("added_fields").getResolvedSchema().getColumns())
         .isEqualTo(batch.from("created_fields").getResolvedSchema().getColumns());
+  }
+
+  /**
+   * Only subtask 1 has a row. A second mini cluster stands for the job manager after a failover.
+   */
+  @Test
+  void failsAttemptWithoutCheckpointsAtLowerParallelism() throws Exception {
+    batch.executeSql(
+        "CREATE TABLE attempted (id INT PRIMARY KEY NOT ENFORCED, total INT)"
+            + " WITH ('merge_rule' = 'aggregation', 'aggregate.total' = 'sum')");
+    var tables = cluster.createEnvironment("streaming", Map.of());
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE ids (id INT NOT NULL) WITH ('connector' = 'datagen', 'number-of-rows'"
+            + " = '2', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '2')");
+    JobGraph graph =
+        FlinkTestCluster.planJob(
+            tables, "INSERT INTO attempted SELECT id, 1 FROM ids WHERE id = 2");
+    cluster.submitJob(graph).getJobExecutionResult().join();
+    graph.getVertices().forEach(vertex -> vertex.setParallelism(1));
+    MiniCluster successor = FlinkTestCluster.startFlink();
+    try {
+      assertThatThrownBy(() -> successor.executeJobBlocking(graph))
+          .hasStackTraceContaining(
+              "An earlier attempt committed to table=attempted at parallelism=2");
+    } finally {
+      successor.close();
+    }
+    assertThat(cluster.scanRows("attempted")).containsExactly(List.of(2, 1));
+  }
+
+  /** Each job follows one source, and idles at snapshot 1 of the other. */
+  @Test
+  void continuesOneOfTwoJobsThatHaveRowsForDifferentSinks() throws Exception {
+    for (String name : List.of("sold", "returned")) {
+      batch.executeSql("CREATE TABLE " + name + " (id INT PRIMARY KEY NOT ENFORCED)");
+      batch.executeSql("CREATE TABLE " + name + "_copy (id INT PRIMARY KEY NOT ENFORCED)");
+      cluster.commitRows(name, List.of(1));
+    }
+    String insert =
+        "INSERT INTO %1$s_copy SELECT * FROM %1$s /*+ OPTIONS('scan.consumer' = 'job'%2$s) */;";
+    String stop = ", 'scan.stop-snapshot-id' = '1'";
+    BiFunction<String, String, JobClient> startCopies =
+        (soldOptions, returnedOptions) ->
+            startJob(
+                "EXECUTE STATEMENT SET BEGIN %s %s END"
+                    .formatted(
+                        insert.formatted("sold", soldOptions),
+                        insert.formatted("returned", returnedOptions)));
+    JobClient original = startCopies.apply("", "");
+    FlinkTestCluster.waitUntil(original, () -> countCopiedRows() == 2);
+    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(original));
+    JobClient first = startCopies.apply("", stop);
+    JobClient second = startCopies.apply(stop, "");
+    FlinkTestCluster.waitUntil(second, () -> cluster.areTasksRunning(second));
+
+    cluster.commitRows("sold", List.of(2));
+    FlinkTestCluster.waitUntil(first, () -> countCopiedRows() == 3);
+    cluster.commitRows("returned", List.of(2));
+    assertThatThrownBy(() -> FlinkTestCluster.waitUntil(second, () -> countCopiedRows() == 4))
+        .hasStackTraceContaining("does not match the restored checkpoint");
+
+    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(first));
+    JobClient successor = startCopies.apply("", "");
+    FlinkTestCluster.waitUntil(successor, () -> countCopiedRows() == 4);
+    cluster.stopWithSavepoint(successor);
+  }
+
+  private int countCopiedRows() {
+    return cluster.scanRows("sold_copy").size() + cluster.scanRows("returned_copy").size();
   }
 
   /** Flink sends the only key to subtask 1 of 2, so the jobs use different writer ids. */

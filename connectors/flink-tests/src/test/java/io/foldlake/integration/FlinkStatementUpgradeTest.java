@@ -19,7 +19,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.jobgraph.SavepointRestoreSettings;
-import org.apache.flink.runtime.minicluster.MiniClusterJobClient;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.TableEnvironment;
@@ -128,6 +127,7 @@ class FlinkStatementUpgradeTest {
 
   /** Plans the job as a client does that cannot read the savepoint. */
   private StreamGraph planWithoutSavepoint(String insert) {
+    tables.getConfig().set("foldlake.positional-operator-ids", "true");
     var streams = (StreamTableEnvironmentImpl) tables;
     streams.createStatementSet().addInsertSql(insert).attachAsDataStream();
     StreamGraph graph = streams.execEnv().getStreamGraph();
@@ -138,12 +138,7 @@ class FlinkStatementUpgradeTest {
   }
 
   private void runGraph(StreamGraph graph) throws Exception {
-    JobClient job =
-        new MiniClusterJobClient(
-            cluster.flink.submitJob(graph.getJobGraph()).get().getJobID(),
-            cluster.flink,
-            getClass().getClassLoader(),
-            MiniClusterJobClient.JobFinalizationBehavior.NOTHING);
+    JobClient job = cluster.submitJob(graph.getJobGraph());
     cluster.awaitConsumer(job, KEPT_TABLE, "job");
     tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
   }

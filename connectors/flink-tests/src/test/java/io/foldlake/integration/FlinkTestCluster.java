@@ -14,16 +14,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.runtime.minicluster.MiniClusterJobClient;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
 import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -59,7 +63,11 @@ public final class FlinkTestCluster implements AutoCloseable {
     nodes.environment.put("FOLDLAKE_JAVA_OPTIONS", "-Dfoldlake.bytesPerOwner=65536");
     nodes.startNodes(NODE_COUNT);
     client = nodes.connectClient();
-    flink =
+    flink = startFlink();
+  }
+
+  static MiniCluster startFlink() throws Exception {
+    var flink =
         new MiniCluster(
             new MiniClusterConfiguration.Builder()
                 .setConfiguration(
@@ -75,6 +83,7 @@ public final class FlinkTestCluster implements AutoCloseable {
                 .setNumSlotsPerTaskManager(3)
                 .build());
     flink.start();
+    return flink;
   }
 
   public String getEndpoints() {
@@ -103,6 +112,26 @@ public final class FlinkTestCluster implements AutoCloseable {
         "CREATE CATALOG lake WITH ('type' = 'foldlake', 'endpoint' = '" + getEndpoints() + "')");
     tables.useCatalog("lake");
     return tables;
+  }
+
+  /** Returns the graph of a job, whose vertices a test can rescale as a scheduler does. */
+  static JobGraph planJob(StreamTableEnvironment tables, String... inserts) {
+    var statements = tables.createStatementSet();
+    List.of(inserts).forEach(statements::addInsertSql);
+    statements.attachAsDataStream();
+    return ((StreamTableEnvironmentImpl) tables).execEnv().getStreamGraph().getJobGraph();
+  }
+
+  JobClient submitJob(JobGraph graph) {
+    return submitJob(flink, graph);
+  }
+
+  static JobClient submitJob(MiniCluster flink, JobGraph graph) {
+    return new MiniClusterJobClient(
+        flink.submitJob(graph).join().getJobID(),
+        flink,
+        FlinkTestCluster.class.getClassLoader(),
+        MiniClusterJobClient.JobFinalizationBehavior.NOTHING);
   }
 
   String getSavepointDirectory() {
@@ -136,6 +165,32 @@ public final class FlinkTestCluster implements AutoCloseable {
                 .findConsumer(consumer)
                 .filter(found -> found.snapshotId() >= snapshotId)
                 .isPresent());
+  }
+
+  boolean areTasksRunning(JobClient job) {
+    return areTasksRunning(flink, job);
+  }
+
+  static boolean areTasksRunning(MiniCluster flink, JobClient job) {
+    var vertices = flink.getExecutionGraph(job.getJobID()).join().getAllVertices().values();
+    return !vertices.isEmpty()
+        && vertices.stream()
+            .flatMap(vertex -> Arrays.stream(vertex.getTaskVertices()))
+            .allMatch(task -> task.getExecutionState() == ExecutionState.RUNNING);
+  }
+
+  /** Waits for more checkpoints, after which a bounded statement's tasks have left the job. */
+  void awaitCheckpoints(JobClient job) throws InterruptedException {
+    LongSupplier checkpointCount =
+        () ->
+            flink
+                .getExecutionGraph(job.getJobID())
+                .join()
+                .getCheckpointStatsSnapshot()
+                .getCounts()
+                .getNumberOfCompletedCheckpoints();
+    long expectedCount = checkpointCount.getAsLong() + 3;
+    waitUntil(job, () -> checkpointCount.getAsLong() >= expectedCount);
   }
 
   /** Waits until a subtask has finished whose task name contains {@code operatorName}. */

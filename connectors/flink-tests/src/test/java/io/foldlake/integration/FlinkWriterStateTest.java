@@ -11,15 +11,17 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
-import org.apache.flink.runtime.execution.ExecutionState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restores changed plans, in which the operators without a uid have other ids. */
+/** Restores changed plans. */
 class FlinkWriterStateTest extends StoppedJobFixture {
   private static final String IGNORE_OPTION = "execution.state-recovery.ignore-unclaimed-state";
+
+  private static final String LATER_CHANGES =
+      " SELECT * FROM consumed /*+ OPTIONS('scan.mode' = 'changes') */";
 
   /** Its bytes are {@code ~~~~}, which the test finds in a savepoint. */
   private static final int MARKER_WEIGHT = 0x7e7e7e7e;
@@ -34,14 +36,6 @@ class FlinkWriterStateTest extends StoppedJobFixture {
         "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
   }
 
-  private boolean areTasksRunning(JobClient job) {
-    var vertices = cluster.flink.getExecutionGraph(job.getJobID()).join().getAllVertices().values();
-    return !vertices.isEmpty()
-        && vertices.stream()
-            .flatMap(vertex -> Arrays.stream(vertex.getTaskVertices()))
-            .allMatch(task -> task.getExecutionState() == ExecutionState.RUNNING);
-  }
-
   /** A savepoint without a stop commits nothing, and no checkpoint follows within the test. */
   private void createSavepointWithUncommittedRow(String statement) throws Exception {
     cluster.commitRows(sourceName, List.of(2, MARKER_WEIGHT));
@@ -50,7 +44,7 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     JobClient job = tables.executeSql(statement).getJobClient().orElseThrow();
     String path;
     try {
-      FlinkTestCluster.waitUntil(job, () -> areTasksRunning(job));
+      FlinkTestCluster.waitUntil(job, () -> cluster.areTasksRunning(job));
       do {
         path =
             job.triggerSavepoint(cluster.getSavepointDirectory(), SavepointFormatType.CANONICAL)
@@ -111,7 +105,7 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     createSavepointWithUncommittedRow(insert);
     cluster.commitRows(sourceName, List.of(3, 30));
     tables.getConfig().set(IGNORE_OPTION, "true");
-    runJob("INSERT INTO " + sinkName + " SELECT * FROM consumed");
+    runJob("INSERT INTO " + sinkName + LATER_CHANGES);
     assertThat(cluster.scanRows(targetName))
         .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, MARKER_WEIGHT));
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(3, 30L));
@@ -125,7 +119,7 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     tables.executeSql("DROP TABLE " + targetName);
     cluster.commitRows(sourceName, List.of(3, 30));
     tables.getConfig().set(IGNORE_OPTION, "true");
-    String otherInsert = "INSERT INTO " + sinkName + " SELECT * FROM consumed";
+    String otherInsert = "INSERT INTO " + sinkName + LATER_CHANGES;
     assertThatThrownBy(() -> runJob(otherInsert))
         .hasStackTraceContaining("foldlake.discarded-table-ids=" + tableId);
     tables.getConfig().set("foldlake.discarded-table-ids", tableId);
@@ -155,14 +149,105 @@ class FlinkWriterStateTest extends StoppedJobFixture {
   }
 
   @Test
-  void refusesStatementsThatWouldExchangeTheirSourcePositions() throws Exception {
-    String first = insert + " WHERE id > 0";
-    String second =
-        "INSERT INTO %s SELECT * FROM %s".formatted(sinkName, sourceName) + " WHERE id > 0";
-    runJob(formatStatementSet(first, second));
+  void keepsSourcePositionsOfReorderedStatements() throws Exception {
     cluster.commitRows(sourceName, List.of(2, 20));
-    assertThatThrownBy(() -> runJob(formatStatementSet(second, first)))
-        .hasStackTraceContaining("have other ids than in the restored checkpoint");
+    String lagging =
+        "INSERT INTO %s SELECT * FROM %s /*+ OPTIONS('scan.stop-snapshot-id' = '%%d') */"
+            .formatted(sinkName, sourceName);
+    runJob(
+        formatStatementSet(insert, lagging.formatted(1)),
+        () -> cluster.scanRows(sinkName).size() == 1);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    runJob(
+        formatStatementSet(lagging.formatted(3), insert),
+        () -> cluster.scanRows(sinkName).size() == 3);
+    assertThat(cluster.scanRows(targetName)).hasSize(3);
+  }
+
+  /** The sources differ only in their stop snapshots, so their uids differ only in an index. */
+  @Test
+  void refusesRemovalThatWouldMovePositionBetweenEqualSources() throws Exception {
+    tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
+    String query =
+        "INSERT INTO %s /*+ OPTIONS('sink.disjoint-keys' = 'true') */ SELECT * FROM consumed"
+            + " /*+ OPTIONS('scan.stop-snapshot-id' = '%d') */ WHERE MOD(id, 2) = %d";
+    String evenKeys = query.formatted(targetName, 9, 0);
+    runJob(formatStatementSet(query.formatted(targetName, 8, 1), evenKeys));
+    cluster.commitRows(sourceName, List.of(2, 20));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    assertThatThrownBy(() -> runJob(evenKeys)).hasStackTraceContaining("have other ids");
+  }
+
+  @Test
+  void startsWriterThatGetsIndexOfFinishedStatement() throws Exception {
+    tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
+    String target = "INSERT INTO " + targetName + " /*+ OPTIONS('sink.disjoint-keys' = 'true') */ ";
+    String copy = target + "SELECT * FROM consumed";
+    runJob(
+        formatStatementSet(target + "VALUES (-1, 0)", copy),
+        () -> cluster.scanRows(targetName).size() == 2);
+    cluster.commitRows(sourceName, List.of(2, 20));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    runJob(copy);
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(-1, 0), List.of(1, 10), List.of(2, 20));
+  }
+
+  @Test
+  void keepsSumAfterAddedSourceColumnAndRefusesAnotherExpression() throws Exception {
+    String sum =
+        "INSERT INTO " + sinkName + " SELECT weight, SUM(%s) FROM consumed GROUP BY weight";
+    runJob(sum.formatted("id"));
+    tables.executeSql("ALTER TABLE " + sourceName + " ADD note STRING");
+    cluster.commitRows(sourceName, List.of(2, 10, "added"));
+    tables.getConfig().set(IGNORE_OPTION, "true");
+    assertThatThrownBy(() -> runJob(sum.formatted("id * 2")))
+        .hasStackTraceContaining("have other ids");
+    runJob(sum.formatted("id"));
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(10, 3L));
+  }
+
+  @Test
+  void keepsSumAfterRenamedSourceColumn() throws Exception {
+    String sum =
+        "INSERT INTO "
+            + sinkName
+            + " SELECT MOD(id, 2), SUM(%1$s) FROM consumed WHERE %1$s > 0 GROUP BY MOD(id, 2)";
+    runJob(sum.formatted("weight"));
+    tables.executeSql("ALTER TABLE " + sourceName + " RENAME weight TO mass");
+    for (int key : List.of(3, 5)) {
+      cluster.commitRows(sourceName, List.of(key, 100));
+      runJob(sum.formatted("mass"));
+    }
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 210L));
+  }
+
+  /** The planner numbers the correlation variables of a session consecutively. */
+  @Test
+  void keepsSumOfTableFunctionThatIsPlannedAgain() throws Exception {
+    String sum =
+        "INSERT INTO "
+            + sinkName
+            + " SELECT MOD(id, 2), SUM(term) FROM (SELECT id, ARRAY[id, weight] AS terms"
+            + " FROM consumed) CROSS JOIN UNNEST(terms) AS t(term) GROUP BY MOD(id, 2)";
+    runJob(sum);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    runJob(sum);
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 44L));
+  }
+
+  @Test
+  void restoresLookupJoinWithOtherBufferCapacity() throws Exception {
+    String lookup =
+        ("INSERT INTO %s SELECT a.id, b.weight FROM (SELECT id, PROCTIME() AS arrival FROM consumed) AS a"
+                + " LEFT JOIN %s FOR SYSTEM_TIME AS OF a.arrival AS b ON a.id = b.id")
+            .formatted(targetName, sourceName);
+    runJob(lookup);
+    cluster.commitRows(sourceName, List.of(2, 20));
+    tables.getConfig().set("table.exec.async-lookup.buffer-capacity", "1000");
+    runJob(lookup);
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, 20));
   }
 
   @Test
@@ -210,7 +295,8 @@ class FlinkWriterStateTest extends StoppedJobFixture {
         "CREATE TEMPORARY TABLE discarded (id INT, weight INT) WITH ('connector' = 'blackhole')");
     runJob("INSERT INTO discarded SELECT * FROM consumed");
     cluster.commitRows(sourceName, List.of(2, 20));
-    runJob(insert);
+    assertThatThrownBy(() -> runJob(insert)).hasStackTraceContaining("would miss the earlier rows");
+    runJob("INSERT INTO " + targetName + LATER_CHANGES);
     assertThat(cluster.scanRows(targetName)).containsExactly(List.of(2, 20));
   }
 

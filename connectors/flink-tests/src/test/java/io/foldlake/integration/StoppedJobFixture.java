@@ -3,6 +3,7 @@ package io.foldlake.integration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.Timeout;
@@ -38,11 +39,27 @@ abstract class StoppedJobFixture {
 
   /** Runs an insert up to the source's latest snapshot. The next job restores its savepoint. */
   void runJob(String insert) throws InterruptedException {
+    stopJob(startJob(insert));
+  }
+
+  /** The same for a job with a statement that has no consumer, or that ends. */
+  void runJob(String insert, BooleanSupplier stopCondition) throws InterruptedException {
+    JobClient job = startJob(insert);
+    FlinkTestCluster.waitUntil(job, stopCondition);
+    cluster.awaitCheckpoints(job);
+    stopJob(job);
+  }
+
+  private JobClient startJob(String insert) throws InterruptedException {
     tables.dropTemporaryTable("consumed");
     tables.executeSql(
         "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);
     JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
     cluster.awaitConsumer(job, sourceName, "job");
+    return job;
+  }
+
+  private void stopJob(JobClient job) {
     tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
   }
 }

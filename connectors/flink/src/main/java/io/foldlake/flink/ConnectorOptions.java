@@ -68,6 +68,13 @@ public final class ConnectorOptions {
   public static final ConfigOption<Boolean> SINK_ALLOW_EMPTY_AGGREGATE =
       key("sink.allow-empty-aggregate").booleanType().defaultValue(false);
 
+  /**
+   * Accepts event-time operators that ignore a late change of a Foldlake table. Turn it on if no
+   * row changes after its window has closed; see journal/bugs/flink-windows-ignore-late-changes.md.
+   */
+  public static final ConfigOption<Boolean> SINK_ALLOW_LATE_CHANGES =
+      key("sink.allow-late-changes").booleanType().defaultValue(false);
+
   /** The catalog's name for the bucket count, beside the table's own options. */
   public static final String BUCKET_COUNT = "bucket_count";
 

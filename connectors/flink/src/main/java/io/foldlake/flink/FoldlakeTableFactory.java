@@ -55,6 +55,7 @@ public final class FoldlakeTableFactory
             ConnectorOptions.SCAN_CONSUMER,
             ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,
             ConnectorOptions.SINK_ALLOW_EMPTY_AGGREGATE,
+            ConnectorOptions.SINK_ALLOW_LATE_CHANGES,
             ConnectorOptions.SINK_ALLOW_REPLAY,
             ConnectorOptions.SINK_BEFORE_IMAGES,
             ConnectorOptions.SINK_DISJOINT_KEYS,
@@ -69,6 +70,11 @@ public final class FoldlakeTableFactory
   @Override
   public DynamicTableSource createDynamicTableSource(Context context) {
     ResolvedTable table = resolveTable(context);
+    if (table.options().getOptional(FactoryUtil.WATERMARK_ALIGNMENT_GROUP).isPresent()) {
+      throw new ValidationException(
+          "The source of table=%s cannot align its watermarks; remove scan.watermark.alignment.*"
+              .formatted(table.reference().name()));
+    }
     return new FoldlakeTableSource(
         table.reference(),
         table.description(),

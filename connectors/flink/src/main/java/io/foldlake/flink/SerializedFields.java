@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the planner's decisions that Flink stores only in private fields of its runtime objects,
@@ -58,13 +59,33 @@ public final class SerializedFields {
 
   /** Sets a field that the class of {@code object} declares. */
   public static void setValue(Object object, String fieldName, Object value) {
+    setValue(object.getClass(), object, fieldName, value);
+  }
+
+  public static void setValue(
+      Class<?> declaringClass, Object object, String fieldName, @Nullable Object value) {
     try {
-      Field field = object.getClass().getDeclaredField(fieldName);
+      Field field = declaringClass.getDeclaredField(fieldName);
       field.setAccessible(true);
       field.set(object, value);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(
           "Could not set field=" + fieldName + " of " + object.getClass(), e);
+    }
+  }
+
+  /** Replaces {@code original} in the fields of a Flink object, and in the lists among them. */
+  @SuppressWarnings({"unchecked", "ReferenceEquality"})
+  public static void replaceReferences(Object object, Object original, Object replacement) {
+    for (Class<?> type = object.getClass(); type != Object.class; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        Object value = getValue(type, object, field.getName());
+        if (value == original) {
+          setValue(type, object, field.getName(), replacement);
+        } else if (value instanceof ArrayList<?> list) {
+          ((List<Object>) list).replaceAll(element -> element == original ? replacement : element);
+        }
+      }
     }
   }
 

@@ -55,8 +55,17 @@ class FlinkSinkProtocolTest {
             1,
             Map.of("merge_rule", "aggregation", "aggregate.total", "sum"));
     initialHistory = new SinkHistory("a", table.getTableId(), Map.of());
-    recovery = new SinkRecovery(table, allocator, /* isReplayAllowed= */ false);
+    recovery = createRecovery("z");
     recovery.registerWriters(initialHistory, 2);
+  }
+
+  private SinkRecovery createRecovery(String runId) {
+    return new SinkRecovery(table, allocator, /* isReplayAllowed= */ false, runId, null);
+  }
+
+  private void registerCheckpoint(SinkHistory history, String runId, long checkpointId) {
+    new CheckpointRegister(table, history.addCheckpoint(runId, checkpointId))
+        .advancePosition(new CommitPosition(runId, checkpointId, 0));
   }
 
   private Transaction createTransaction(String runId, long checkpointId, int batchCount)
@@ -138,12 +147,9 @@ class FlinkSinkProtocolTest {
   void registersCheckpointsOfOnlyOneOfTwoConcurrentRuns() throws Exception {
     List<Callable<String>> subtasks = new ArrayList<>();
     for (String runId : List.of("b", "c", "b", "c", "b", "c")) {
-      Transaction transaction = createTransaction(runId, 6 + subtasks.size(), 1);
+      long checkpointId = 6L + subtasks.size();
       subtasks.add(() -> {
-        CheckpointRegister.registerCheckpoint(
-            table,
-            getHistory(5).addCheckpoint(runId, transaction.checkpointId()),
-            List.of(transaction));
+        registerCheckpoint(getHistory(5), runId, checkpointId);
         return runId;
       });
     }
@@ -167,11 +173,31 @@ class FlinkSinkProtocolTest {
     recovery.recoverWriters(
         getHistory(5).addCheckpoint("b", 6),
         List.of(new WriterState(1, null, List.of(createTransaction("b", 6, 1)))));
-    List<Transaction> forked = List.of(createTransaction("c", 6, 1));
-    assertThatThrownBy(() ->
-            CheckpointRegister.registerCheckpoint(
-                table, getHistory(5).addCheckpoint("c", 6), forked))
+    assertThatThrownBy(() -> registerCheckpoint(getHistory(5), "c", 6))
         .hasMessageContaining("writer_id=flink-a-checkpoint");
+  }
+
+  /** Subtask 1 was not restarted, and has registered its rows of the abandoned savepoint 2. */
+  @Test
+  void refusesRunWhoseAbandonedSavepointIsRestored() throws IOException {
+    registerCheckpoint(getHistory(3), "a", 2);
+    recovery.recoverWriters(
+        getHistory(2), List.of(new WriterState(0, null, List.of(createTransaction("a", 2, 1)))));
+    assertThatThrownBy(() -> registerCheckpoint(getHistory(3), "a", 3))
+        .hasMessageContaining("writer_id=flink-a-checkpoint");
+    assertThat(readTotal()).isEqualTo(1L);
+  }
+
+  @Test
+  void keepsLaterCheckpointAfterRestoreThatCommitsNothing() throws IOException {
+    commitTransaction(0, "a", 2, 2);
+    recovery.recoverWriters(
+        getHistory(2), List.of(new WriterState(0, null, List.of(createTransaction("a", 2, 2)))));
+    createRecovery("y")
+        .recoverWriters(
+            getHistory(3),
+            List.of(new WriterState(0, null, List.of(createTransaction("a", 3, 1)))));
+    assertThat(readTotal()).isEqualTo(3L);
   }
 
   @Test

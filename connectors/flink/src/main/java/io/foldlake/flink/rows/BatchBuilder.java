@@ -209,9 +209,15 @@ public final class BatchBuilder implements AutoCloseable {
         DecimalVector decimals = (DecimalVector) vector;
         yield DecimalData.isCompact(precision)
             ? (row, index) ->
-                decimals.setSafe(index, row.getDecimal(field, precision, scale).toUnscaledLong())
+                decimals.setSafe(
+                    index,
+                    Decimals.rescaleValue(row.getDecimal(field, precision, scale), precision, scale)
+                        .toUnscaledLong())
             : (row, index) ->
-                decimals.setSafe(index, row.getDecimal(field, precision, scale).toBigDecimal());
+                decimals.setSafe(
+                    index,
+                    Decimals.rescaleValue(row.getDecimal(field, precision, scale), precision, scale)
+                        .toBigDecimal());
       }
       case TIMESTAMP_WITHOUT_TIME_ZONE, TIMESTAMP_WITH_LOCAL_TIME_ZONE -> {
         int precision = LogicalTypeChecks.getPrecision(type);

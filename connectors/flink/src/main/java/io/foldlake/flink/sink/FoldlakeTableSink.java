@@ -196,6 +196,9 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " row may be missing")
               .formatted(table.name()));
     }
+    if (!options.areLateChangesAllowed()) {
+      checkEventTime(plan);
+    }
     List<Integer> keyIndexes = listKeyIndexes();
     new TopNCheck(table.name(), description.primaryKey()).checkNode(plan.input(), keyIndexes);
     boolean lacksBeforeImages =
@@ -210,6 +213,25 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " omits the hints of a temporary table, so declare that table with"
                   + " 'sink.before-images' = 'false'")
               .formatted(table.name(), getVersionColumn()));
+    }
+  }
+
+  private void checkEventTime(UpstreamPlan plan) {
+    if (plan.hasWatermarkAfterScan()) {
+      throw new ValidationException(
+          ("The query into table=%s assigns a watermark after a Foldlake source. Its rows are in key"
+                  + " order, so that watermark makes some of them late. Declare the watermark on the"
+                  + " source table, or add the hint 'sink.allow-late-changes' = 'true' if no"
+                  + " operator drops late rows")
+              .formatted(table.name()));
+    }
+    if (plan.hasEventTimeWindow()) {
+      throw new ValidationException(
+          ("The query into table=%s has an event-time window over a Foldlake table, and a closed"
+                  + " window ignores later inserts, updates and deletes. Group by FLOOR(time TO"
+                  + " HOUR) or the like without a watermark, or add the hint"
+                  + " 'sink.allow-late-changes' = 'true' to ignore them")
+              .formatted(table.name()));
     }
   }
 
@@ -238,13 +260,14 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           checkPlan(plan);
           PendingLookups.addReports(input.getTransformation());
         }
+        RoundedDecimals.addRescaling(plan.input());
         boolean canRetract = !context.isBounded() && !inputMode.containsOnly(RowKind.INSERT);
-        if (canRetract) {
-          ChangeOrder.removeRoundRobinEdges(
-              input.getTransformation(), input.getExecutionEnvironment().getParallelism());
-        }
         return addOperators(
-            provider, input, plan, canRetract ? deriveRetractions(plan) : Retractions.ABSENT);
+            provider,
+            input,
+            plan,
+            context.isBounded(),
+            canRetract ? deriveRetractions(plan) : Retractions.ABSENT);
       }
     };
   }
@@ -294,6 +317,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       ProviderContext provider,
       DataStream<RowData> input,
       UpstreamPlan plan,
+      boolean isBatch,
       Retractions retractions) {
     SinkSettings settings =
         new SinkSettings(
@@ -308,10 +332,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             plan.hasNormalizer()
                 && description.rowCount() > 0
                 && !Boolean.TRUE.equals(options.requestsBeforeImages()),
-            options.hasDisjointKeys(),
-            provider.generateUid("foldlake-sink").isPresent()
-                ? null
-                : InputCheck.createCheck(table.name(), plan.input()));
+            options.hasDisjointKeys());
     StatementSink sink = new StatementSink(provider, input, settings, retractions);
     if (getMergeRule().equals("partial_update") && !getVersionColumn().isEmpty()) {
       sink.refuseRetractions(
@@ -321,7 +342,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
               .formatted(table.name(), getVersionColumn()));
     }
     sink.checkOverlappingStatements();
-    return sink.addOperators();
+    return sink.addOperators(isBatch);
   }
 
   private Retractions deriveRetractions(UpstreamPlan plan) {

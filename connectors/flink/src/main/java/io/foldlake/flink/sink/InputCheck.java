@@ -1,79 +1,156 @@
 package io.foldlake.flink.sink;
 
+import static java.util.stream.Collectors.joining;
+
 import io.foldlake.flink.UnrecoverableException;
 import java.io.Serializable;
-import org.apache.flink.api.common.state.BroadcastState;
-import org.apache.flink.api.common.state.MapStateDescriptor;
-import org.apache.flink.api.common.state.OperatorStateStore;
-import org.apache.flink.api.common.typeinfo.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a restore in which the operators before a writer have other ids, and so no state or that
- * of other operators. Without a uid, an operator's id is a hash of its position and of its inputs'
- * ids, so the id of the first operator of the writer's chain stands for all before it.
+ * Refuses a restore after which a table would differ from its queries: a stateful operator before
+ * its writers has been replaced, or a new one continues after rows that it has not seen.
  *
- * @param shapeHash of the operator kinds up to the last stateful one; covers an unchained writer
- * @param storesRows whether the result depends on state other than the sources' positions
+ * @param inputs those of all the job's writers of the table
+ * @param columnEntries see {@link ColumnRenames#encodeEntries}
+ * @param operatorIds of the job's operators that have {@link OperatorUids}, in the checkpoint
+ * @param positionCheck null unless the planner found positional ids in the checkpoint
  */
-record InputCheck(String tableName, int shapeHash, boolean storesRows) implements Serializable {
-  private static final String STATE_KEY = "id";
+record InputCheck(
+    String tableName,
+    List<Input> inputs,
+    Map<String, String> columnEntries,
+    Set<String> operatorIds,
+    @Nullable PositionCheck positionCheck)
+    implements Serializable {
+  static final String STATE_NAME = "input-v1";
+  private static final String INPUTS_KEY = "inputs";
 
-  static InputCheck createCheck(String tableName, PlanNode input) {
-    PlanNode lastStateful = input;
-    while (lastStateful.isStateless() && lastStateful.getInputs().size() == 1) {
-      lastStateful = lastStateful.getInputs().get(0);
-    }
-    return new InputCheck(
-        tableName,
-        formatShape(lastStateful).hashCode(),
-        input.containsNode(node ->
-            node.computesUpdates() || node.hasKind("Join", "MultiJoin", "SinkMaterializer")));
+  /**
+   * A stateful operator from which only stateless ones lead to a writer.
+   *
+   * @param formerIdentity the identity before an edit of a source's filters, consumer or columns
+   * @param statefulIds of it and of the stateful operators before it, in the checkpoint
+   * @param emitterIds those among them that would not repeat their rows for a new reader
+   */
+  record Input(
+      String identity, String formerIdentity, List<String> statefulIds, List<String> emitterIds)
+      implements Serializable {}
+
+  private static String getChainId(Environment environment, boolean isChained) {
+    return isChained ? OperatorID.fromJobVertexID(environment.getJobVertexId()).toHexString() : "";
   }
 
-  private static String formatShape(PlanNode node) {
-    return node.isSource()
-        ? "Source"
-        : node.getKind() + node.getInputs().stream().map(InputCheck::formatShape).toList();
+  /** Returns what the writer stores for the next restore. */
+  Map<String, String> encodeEntries(Environment environment, boolean isChained) {
+    Map<String, String> entries = new HashMap<>();
+    if (positionCheck != null && positionCheck.keepsIds()) {
+      entries.put(PositionCheck.CHAIN_KEY, getChainId(environment, isChained) + "/");
+      entries.put(PositionCheck.HASH_KEY, positionCheck.hash());
+    } else {
+      entries.putAll(columnEntries);
+      entries.put(INPUTS_KEY, inputs.stream().map(Input::identity).collect(joining(",")));
+    }
+    return entries;
   }
 
   /**
-   * Compares the input with the one in {@code store}, and stores it.
-   *
-   * @param continuedCheckpoint where the writer's state comes from, if that is known
+   * @param stored the entries of the writer that this one continues
+   * @param checkpoint the restored one, if its path is known
    */
-  void checkInput(
-      OperatorStateStore store,
+  void checkContinuedWriter(
+      Map<String, String> stored,
       Environment environment,
       boolean isChained,
-      @Nullable StoredCheckpoint continuedCheckpoint)
-      throws Exception {
-    BroadcastState<String, String> state =
-        store.getBroadcastState(new MapStateDescriptor<>("input-v1", Types.STRING, Types.STRING));
-    OperatorID chainId = OperatorID.fromJobVertexID(environment.getJobVertexId());
-    String inputId = (isChained ? chainId.toHexString() : "") + "/" + shapeHash;
-    boolean isChanged =
-        state.contains(STATE_KEY)
-            ? !inputId.equals(state.get(STATE_KEY))
-            : isChained
-                && continuedCheckpoint != null
-                && continuedCheckpoint.states().stream()
-                    .noneMatch(stored -> stored.getOperatorID().equals(chainId));
-    var ignoreOption = StateRecoveryOptions.SAVEPOINT_IGNORE_UNCLAIMED_STATE;
-    if (isChanged && (storesRows || !environment.getJobConfiguration().get(ignoreOption))) {
+      @Nullable StoredCheckpoint checkpoint) {
+    boolean isUnchanged;
+    if (stored.containsKey(INPUTS_KEY)) {
+      isUnchanged = positionCheck == null || !positionCheck.keepsIds();
+      checkInputs(stored, checkpoint);
+    } else if (positionCheck == null) {
+      isUnchanged = operatorIds.isEmpty();
+    } else {
+      isUnchanged =
+          positionCheck.isUnchanged(
+              stored,
+              getChainId(environment, isChained),
+              environment
+                  .getJobConfiguration()
+                  .get(StateRecoveryOptions.SAVEPOINT_IGNORE_UNCLAIMED_STATE),
+              checkpoint);
+    }
+    if (!isUnchanged) {
       throw new UnrecoverableException(
           ("The operators before the sink of table=%s have other ids than in the restored"
-                  + " checkpoint, so Flink cannot give them their state. Restore the earlier"
-                  + " statements in their order, or %s")
-              .formatted(
-                  tableName,
-                  storesRows
-                      ? "rebuild the table with a new job"
-                      : "set " + ignoreOption.key() + "=true if the sources keep their order"));
+                  + " checkpoint, so Flink cannot give them their state. Up to the connector 0.2.0,"
+                  + " an id was a position: restore the unchanged job once before you edit it, and"
+                  + " set %s=true only if its client cannot read the checkpoint")
+              .formatted(tableName, StateAssignment.POSITIONAL_IDS.key()));
     }
-    state.put(STATE_KEY, inputId);
+  }
+
+  /**
+   * @param stored the entries of any writer of the table, or none if the job did not write it
+   * @param checkpoint the restored one, if its path is known
+   */
+  void checkInputs(Map<String, String> stored, @Nullable StoredCheckpoint checkpoint) {
+    List<String> removedIdentities = new ArrayList<>();
+    if (stored.containsKey(INPUTS_KEY)) {
+      removedIdentities.addAll(List.of(stored.get(INPUTS_KEY).split(",", -1)));
+    }
+    List<Input> addedInputs = new ArrayList<>();
+    boolean lacksState = false;
+    for (Input input : inputs) {
+      if (!removedIdentities.remove(input.formerIdentity())
+          && !removedIdentities.remove(input.identity())) {
+        addedInputs.add(input);
+      } else if (checkpoint != null) {
+        lacksState |= input.statefulIds().stream().anyMatch(id -> checkpoint.findState(id) == null);
+      }
+    }
+    if (lacksState
+        || (!addedInputs.isEmpty() && (checkpoint == null || !removedIdentities.isEmpty()))) {
+      throw new UnrecoverableException(
+          ("The sources or stateful operators before the sink of table=%s have other ids than in"
+                  + " the restored checkpoint, so they would continue without their state. Restore"
+                  + " the earlier query from a client that can read the checkpoint, or rebuild the table with a new job")
+              .formatted(tableName));
+    }
+    if (checkpoint == null) {
+      return;
+    }
+    if (addedInputs.stream()
+        .flatMap(input -> input.emitterIds().stream())
+        .anyMatch(id -> checkpoint.findState(id) != null)) {
+      throw new UnrecoverableException(
+          ("A new statement into table=%s shares a source or a stateful operator with the restored"
+                  + " checkpoint, so it would miss the earlier rows. Give each of its sources a new"
+                  + " scan.consumer, or set scan.mode=changes if it needs only later changes")
+              .formatted(tableName));
+    }
+    checkpoint.states().forEach(this::checkInFlightRows);
+  }
+
+  /** Flink stores them with the first and last operator of a chain, which an edit can replace. */
+  private void checkInFlightRows(OperatorState state) {
+    if (state.getOperatorUid().orElse("").startsWith(OperatorUids.PREFIX)
+        && !operatorIds.contains(state.getOperatorID().toHexString())
+        && state.getStates().stream()
+            .anyMatch(subtask ->
+                subtask.getInputChannelState().hasState()
+                    || subtask.getResultSubpartitionState().hasState())) {
+      throw new UnrecoverableException(
+          ("The restored checkpoint is unaligned, and has in-flight rows of operator=%s, which the"
+                  + " job no longer has. Restore the unchanged job, and edit it after a savepoint")
+              .formatted(state.getOperatorName().orElse("")));
+    }
   }
 }

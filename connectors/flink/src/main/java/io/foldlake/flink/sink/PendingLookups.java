@@ -28,6 +28,7 @@ import org.apache.flink.streaming.api.operators.legacy.YieldingOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
+import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperator;
 import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperatorFactory;
 
@@ -39,7 +40,10 @@ import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperatorFacto
 final class PendingLookups {
   private PendingLookups() {}
 
-  /** An operator that also reads a source without a stop might never be without pending rows. */
+  /**
+   * An operator that also reads a source without a stop might never be without pending rows, so no
+   * consumer could show the stop.
+   */
   static void addReports(Transformation<?> sinkInput) {
     for (Transformation<?> step : sinkInput.getTransitivePredecessors()) {
       if (step instanceof OneInputTransformation<?, ?> operator
@@ -50,6 +54,9 @@ final class PendingLookups {
                 .filter(PlanNode::isUnboundedSource)
                 .map(PendingLookups::findStoppingTableId)
                 .toList();
+        if (tableIds.contains(Optional.<String>empty())) {
+          refuseStopWithConsumer(new PlanNode(step));
+        }
         List<String> reportedTableIds =
             tableIds.stream().allMatch(Optional::isPresent)
                 ? tableIds.stream().flatMap(Optional::stream).distinct().toList()
@@ -61,6 +68,19 @@ final class PendingLookups {
               "operatorFactory",
               new ReportingFactory<>(operator.getOperatorFactory(), reportedTableIds));
         }
+      }
+    }
+  }
+
+  private static void refuseStopWithConsumer(PlanNode operator) {
+    for (Transformation<?> step : operator.listTransformations()) {
+      String consumer = OperatorIdentity.getConsumer(new PlanNode(step));
+      if (findStoppingTableId(step).isPresent() && !consumer.isEmpty()) {
+        throw new ValidationException(
+            ("consumer=%s could show its scan.stop-snapshot-id while rows wait in the asynchronous"
+                    + " operator=%s, which also reads an unbounded source without a stop. Give each"
+                    + " of its sources a stop snapshot, or apply it to each source before they meet")
+                .formatted(consumer, operator.getKind()));
       }
     }
   }

@@ -1,10 +1,11 @@
 package io.foldlake.flink.sink;
 
 import io.foldlake.flink.SerializedFields;
-import io.foldlake.flink.source.FoldlakeTableSource;
+import io.foldlake.flink.source.ScanIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import org.apache.flink.streaming.api.transformations.LegacySourceTransformation
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.transformations.TimestampsAndWatermarksTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.runtime.operators.rank.RetractableTopNFunction;
@@ -66,9 +68,19 @@ final class PlanNode {
     return description;
   }
 
-  boolean isFoldlakeScan() {
+  Transformation<?> getTransformation() {
+    return transformation;
+  }
+
+  /** Returns an empty result unless this is a Foldlake source. */
+  Optional<ScanIdentity> findScan() {
     return transformation instanceof SourceTransformation<?, ?, ?> scan
-        && FoldlakeTableSource.isFoldlakeSource(scan.getSource());
+        ? ScanIdentity.findIdentity(scan.getSource())
+        : Optional.empty();
+  }
+
+  boolean isFoldlakeScan() {
+    return findScan().isPresent();
   }
 
   /** Returns the operator's name in a plan, or an empty string if it has none. */
@@ -101,6 +113,11 @@ final class PlanNode {
 
   boolean isStateless() {
     return isForwarding() || hasKind("Calc", "ConstraintEnforcer", "DropUpdateBefore", "Union");
+  }
+
+  boolean isWatermarkAssigner() {
+    return hasKind("WatermarkAssigner")
+        || transformation instanceof TimestampsAndWatermarksTransformation;
   }
 
   boolean isAggregate() {
@@ -151,7 +168,10 @@ final class PlanNode {
 
   /** Returns the transformations of this operator and of all before it. */
   List<Transformation<?>> listTransformations() {
-    return transformation.getTransitivePredecessors();
+    return transformation.getTransitivePredecessors().stream()
+        .<Transformation<?>>map(ChangeOrder::skipPartitioner)
+        .distinct()
+        .toList();
   }
 
   boolean isUnbounded() {
@@ -167,7 +187,10 @@ final class PlanNode {
   }
 
   List<PlanNode> getInputs() {
-    return transformation.getInputs().stream().map(PlanNode::new).toList();
+    return transformation.getInputs().stream()
+        .map(ChangeOrder::skipPartitioner)
+        .map(PlanNode::new)
+        .toList();
   }
 
   /** Returns whether this operator or any before it satisfies {@code predicate}. */
@@ -185,6 +208,13 @@ final class PlanNode {
   /** Returns whether this is a {@code Calc} that drops no row. */
   boolean isProjection() {
     return isCalc() && parseProjection().isUnconditional();
+  }
+
+  /** Returns whether this is a {@code Calc} that only omits or reorders columns. */
+  boolean isColumnSelection() {
+    return hasKind("Calc")
+        && isProjection()
+        && parseProjection().expressions().equals(getColumnNames());
   }
 
   /** Returns whether this constraint enforcer drops a row with a null instead of failing. */

@@ -19,19 +19,18 @@ record PositionalIds(@Nullable String writerId, @Nullable String endId) {
   private static final PositionalIds NONE = new PositionalIds(null, null);
 
   /**
-   * @param path the checkpoint that the job will restore
+   * @param checkpoint the one that the job will restore, if the client can read it
    * @param assignedIds those of the job's other sinks
    */
   static PositionalIds findIds(
-      @Nullable String path,
+      @Nullable StoredCheckpoint checkpoint,
       TableReference table,
       boolean isUnbounded,
       List<PositionalIds> assignedIds) {
-    if (path == null) {
+    if (checkpoint == null) {
       return NONE;
     }
     try {
-      var checkpoint = StoredCheckpoint.readMetadata(path, PositionalIds.class.getClassLoader());
       checkpoint.checkNoRemovedOperator();
       return selectIds(
           checkpoint.states().stream()
@@ -44,7 +43,7 @@ record PositionalIds(@Nullable String writerId, @Nullable String endId) {
           table);
     } catch (IOException e) {
       // A client needs no access to checkpoint storage; see UnclaimedWriters.
-      LOGGER.info("Could not read the operator ids at path={}: {}", path, e.toString());
+      LOGGER.info("Could not read the writers at path={}: {}", checkpoint.path(), e.toString());
       return NONE;
     }
   }

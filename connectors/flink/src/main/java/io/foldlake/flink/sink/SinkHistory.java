@@ -1,13 +1,16 @@
 package io.foldlake.flink.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.flink.api.common.state.BroadcastState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a sink, and the checkpoints that its state descends from. A commit of any other
@@ -17,18 +20,45 @@ import org.apache.flink.api.common.typeinfo.Types;
  * @param lastCheckpointIds the last checkpoint of each run that the state includes
  */
 record SinkHistory(String sinkId, String tableId, Map<String, Long> lastCheckpointIds) {
+  static final String STATE_NAME = "history";
   private static final String SINK_ID = "sink_id";
   private static final String TABLE_ID = "table_id";
   private static final String VERSION = "version";
   private static final String RUN_PREFIX = "run/";
 
-  static BroadcastState<String, String> openState(OperatorStateStore store) throws Exception {
-    return store.getBroadcastState(new MapStateDescriptor<>("history", Types.STRING, Types.STRING));
+  static String createId(String seed) {
+    return UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
   }
 
-  static SinkHistory decodeState(BroadcastState<String, String> state) throws Exception {
+  /** Broadcast state reaches every subtask after rescaling, also when some have finished. */
+  static BroadcastState<String, String> openState(OperatorStateStore store, String stateName)
+      throws Exception {
+    return store.getBroadcastState(new MapStateDescriptor<>(stateName, Types.STRING, Types.STRING));
+  }
+
+  static Map<String, String> readEntries(OperatorStateStore store, String stateName)
+      throws Exception {
     Map<String, String> entries = new HashMap<>();
-    state.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+    openState(store, stateName)
+        .entries()
+        .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+    return entries;
+  }
+
+  static void writeEntries(OperatorStateStore store, String stateName, Map<String, String> entries)
+      throws Exception {
+    BroadcastState<String, String> state = openState(store, stateName);
+    state.clear();
+    state.putAll(entries);
+  }
+
+  /** Returns null if the state is empty. */
+  static @Nullable SinkHistory readHistory(OperatorStateStore store, String stateName)
+      throws Exception {
+    Map<String, String> entries = readEntries(store, stateName);
+    if (entries.isEmpty()) {
+      return null;
+    }
     if (!"1".equals(entries.get(VERSION))) {
       throw new IllegalStateException(
           "The sink's state has version=" + entries.get(VERSION) + ", expected version=1");
@@ -56,6 +86,31 @@ record SinkHistory(String sinkId, String tableId, Map<String, Long> lastCheckpoi
     Map<String, Long> extended = new HashMap<>(lastCheckpointIds);
     extended.merge(runId, checkpointId, Math::max);
     return new SinkHistory(sinkId, tableId, extended);
+  }
+
+  /** Returns whether a subtask of {@code runId} that restores this history is failing over. */
+  boolean containsRun(String runId) {
+    return lastCheckpointIds.containsKey(runId);
+  }
+
+  /**
+   * Returns what a job registers before it commits the rows of the checkpoint that it was started
+   * from. Only the jobs from that checkpoint have it in their history. The run that took a
+   * savepoint does not, since it can have failed over to an earlier checkpoint and emit those rows
+   * again.
+   */
+  CommitPosition getRestorePosition() {
+    String lastCheckpoint =
+        lastCheckpointIds.entrySet().stream()
+            .max(Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry::getKey))
+            .map(entry -> entry.getKey() + "-" + entry.getValue())
+            .orElse("");
+    return new CommitPosition("restored-" + lastCheckpoint, 0, 0);
+  }
+
+  /** Adds {@link #getRestorePosition}, unless {@code runId} is failing over. */
+  SinkHistory addRestore(String runId) {
+    return containsRun(runId) ? this : addCheckpoint(getRestorePosition().runId(), 0);
   }
 
   boolean containsPosition(CommitPosition position) {

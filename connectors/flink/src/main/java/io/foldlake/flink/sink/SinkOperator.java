@@ -1,9 +1,10 @@
 package io.foldlake.flink.sink;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
+import io.foldlake.flink.ConnectionSettings;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.UnrecoverableException;
 import io.foldlake.flink.rows.BatchBuilder;
@@ -14,13 +15,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.apache.flink.api.common.state.BroadcastState;
+import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.SavepointType;
@@ -61,6 +61,12 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   /** The message with which a retraction fails the job, or null if it is allowed. */
   private @Nullable String retractionError;
 
+  /** Null in batch mode. */
+  private @Nullable InputCheck inputCheck;
+
+  /** Null unless the job has several sinks. */
+  private JobRegister.@Nullable Settings jobRegisterSettings;
+
   private transient String runId;
   private transient int writerIndex;
   private transient boolean isCheckpointing;
@@ -72,9 +78,9 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   private transient ExecutorService commitExecutor;
   private transient Future<?> lastCommit;
   private transient SinkHistory history;
-
-  /** Broadcast state reaches every subtask after rescaling, also when some have finished. */
-  private transient BroadcastState<String, String> historyState;
+  private transient SinkRecovery recovery;
+  private transient @Nullable FoldlakeClient jobRegisterClient;
+  private transient @Nullable JobRegister jobRegister;
 
   /** The transactions whose checkpoint is not known to be complete. */
   private transient List<Transaction> pendingTransactions;
@@ -101,6 +107,12 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     jobWriters.add(identity);
   }
 
+  /** The planner calls this again for each later sink of the job. */
+  void setJobSettings(InputCheck inputCheck, JobRegister.@Nullable Settings jobRegisterSettings) {
+    this.inputCheck = inputCheck;
+    this.jobRegisterSettings = jobRegisterSettings;
+  }
+
   void setRetractionError(String retractionError) {
     this.retractionError = retractionError;
   }
@@ -108,9 +120,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     Environment environment = getContainingTask().getEnvironment();
-    runId =
-        UUID.nameUUIDFromBytes((settings.planId() + environment.getJobID()).getBytes(UTF_8))
-            .toString();
+    runId = SinkHistory.createId(settings.planId() + environment.getJobID());
     writerIndex = environment.getTaskInfo().getIndexOfThisSubtask();
     isCheckpointing =
         environment.getJobType() == JobType.STREAMING
@@ -142,19 +152,45 @@ final class SinkOperator extends AbstractStreamOperator<Void>
    * a key precede its new ones, also when rescaling has moved the key to another subtask.
    */
   private void restoreState(StateInitializationContext context) throws Exception {
-    historyState = SinkHistory.openState(context.getOperatorStateStore());
-    SinkRecovery recovery =
-        new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
+    Environment environment = getContainingTask().getEnvironment();
+    OperatorStateStore store = context.getOperatorStateStore();
+    SinkHistory stored = SinkHistory.readHistory(store, SinkHistory.STATE_NAME);
+    boolean isFailover = stored != null && stored.containsRun(runId);
+    StoredCheckpoint checkpoint =
+        isFailover
+            ? null
+            : StoredCheckpoint.findRestored(environment, context.getRestoredCheckpointId());
+    if (isCheckpointing && jobRegisterSettings != null) {
+      ConnectionSettings connection = jobRegisterSettings.table().connection();
+      jobRegisterClient =
+          connection.equals(settings.table().connection()) ? null : connection.connectClient();
+      jobRegister =
+          jobRegisterSettings.openRegister(
+              requireNonNullElse(jobRegisterClient, client),
+              environment.getJobID(),
+              SinkHistory.readHistory(store, JobRegister.STATE_NAME),
+              checkpoint);
+    }
+    recovery =
+        new SinkRecovery(
+            table, client.getAllocator(), settings.isReplayAllowed(), runId, jobRegister);
+    boolean isChained = !getOperatorConfig().isChainStart();
     SinkHistory restored =
         new WriterRestore(
                 context,
-                getContainingTask().getEnvironment(),
+                environment,
                 settings,
                 client,
                 recovery,
+                inputCheck,
+                isChained,
                 isCheckpointing,
                 directory)
-            .recoverStates(runId, identity, jobWriters, !getOperatorConfig().isChainStart());
+            .recoverStates(stored, isFailover, checkpoint, identity, jobWriters);
+    if (inputCheck != null) {
+      SinkHistory.writeEntries(
+          store, InputCheck.STATE_NAME, inputCheck.encodeEntries(environment, isChained));
+    }
     if (!isCheckpointing && restored != null) {
       throw new UnrecoverableException(
           "The sink of table=" + table.getName() + " has state, so it needs checkpointing");
@@ -219,7 +255,20 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     if (transaction != null) {
       pendingTransactions.add(transaction);
     }
-    historyState.putAll(history.addCheckpoint(runId, context.getCheckpointId()).encodeEntries());
+    long checkpointId = context.getCheckpointId();
+    SinkHistory.writeEntries(
+        getOperatorStateBackend(),
+        SinkHistory.STATE_NAME,
+        history.addCheckpoint(runId, checkpointId).encodeEntries());
+    SinkHistory.writeEntries(
+        getOperatorStateBackend(),
+        JobRegister.STATE_NAME,
+        jobRegister == null
+            ? Map.of()
+            : jobRegister
+                .history()
+                .addCheckpoint(jobRegister.runId(), checkpointId)
+                .encodeEntries());
     // Raw state streams from the files to checkpoint storage; managed state would be on the heap.
     OperatorStateCheckpointOutputStream output = context.getRawOperatorStateOutput();
     output.startNewPartition();
@@ -248,7 +297,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     lastCommit =
         commitExecutor.submit(() -> {
           try {
-            CheckpointRegister.registerCheckpoint(table, completedHistory, completed);
+            registerTransactions(completed, completedHistory);
             committer.commitTransactions(completed, completedHistory);
             return null;
           } catch (IOException | RuntimeException | Error e) {
@@ -261,11 +310,27 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     }
   }
 
+  private void registerTransactions(List<Transaction> transactions, SinkHistory completedHistory) {
+    if (transactions.isEmpty()) {
+      return;
+    }
+    Transaction last = transactions.get(transactions.size() - 1);
+    if (jobRegister != null) {
+      jobRegister.registerCheckpoint(last.checkpointId());
+    }
+    new CheckpointRegister(table, completedHistory).advancePosition(last.getPosition(0));
+  }
+
   @Override
   public void finish() throws Exception {
     isEnding = true;
     if (!isCheckpointing) {
-      committer.commitWithoutCheckpoint(finishTransaction(0), settings.isReplayAllowed());
+      Transaction transaction = finishTransaction(0);
+      if (transaction != null) {
+        recovery.checkParallelismOfAttempts(
+            history, getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks());
+      }
+      committer.commitWithoutCheckpoint(transaction, settings.isReplayAllowed());
     }
   }
 
@@ -277,6 +342,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
           this::stopCommits,
           buffer,
           client,
+          jobRegisterClient,
           directory == null ? null : () -> FileUtils.deleteDirectory(directory.toFile()));
     } catch (Exception e) {
       LOG.warn("Could not release the sink of table={}", settings.table().name(), e);

@@ -9,13 +9,15 @@ public record SinkOptions(
     boolean isReplayAllowed,
     @Nullable Boolean requestsBeforeImages,
     boolean hasDisjointKeys,
-    boolean isEmptyAggregateAllowed) {
+    boolean isEmptyAggregateAllowed,
+    boolean areLateChangesAllowed) {
 
   public static SinkOptions parseOptions(ReadableConfig options) {
     return new SinkOptions(
         options.get(ConnectorOptions.SINK_ALLOW_REPLAY),
         options.getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null),
         options.get(ConnectorOptions.SINK_DISJOINT_KEYS),
-        options.get(ConnectorOptions.SINK_ALLOW_EMPTY_AGGREGATE));
+        options.get(ConnectorOptions.SINK_ALLOW_EMPTY_AGGREGATE),
+        options.get(ConnectorOptions.SINK_ALLOW_LATE_CHANGES));
   }
 }

@@ -19,11 +19,24 @@ final class SinkRecovery {
   private final Table table;
   private final BufferAllocator allocator;
   private final boolean isReplayAllowed;
+  private final String runId;
+  private final @Nullable JobRegister jobRegister;
 
-  SinkRecovery(Table table, BufferAllocator allocator, boolean isReplayAllowed) {
+  SinkRecovery(
+      Table table,
+      BufferAllocator allocator,
+      boolean isReplayAllowed,
+      String runId,
+      @Nullable JobRegister jobRegister) {
     this.table = table;
     this.allocator = allocator;
     this.isReplayAllowed = isReplayAllowed;
+    this.runId = runId;
+    this.jobRegister = jobRegister;
+  }
+
+  SinkRecovery withTable(Table otherTable) {
+    return new SinkRecovery(otherTable, allocator, isReplayAllowed, runId, jobRegister);
   }
 
   static UnrecoverableException createConflictError(
@@ -31,7 +44,7 @@ final class SinkRecovery {
     return new UnrecoverableException(
         ("table=%s does not match the restored checkpoint: writer_id=%s is at position=%s. The"
                 + " checkpoint is not the latest, another job runs from the same state, or the"
-                + " cluster was restored from a backup. Restore the latest checkpoint, or see"
+                + " cluster was restored from a backup. Restore the latest checkpoint, or the savepoint of an interrupted stop, which has that checkpoint_id; or see"
                 + " sink.allow-replay")
             .formatted(table.getName(), writerId, position));
   }
@@ -57,7 +70,7 @@ final class SinkRecovery {
    */
   SinkHistory recoverWriters(SinkHistory restoredHistory, List<WriterState> states)
       throws IOException {
-    SinkHistory history = restoredHistory;
+    SinkHistory history = restoredHistory.addRestore(runId);
     int writerCount =
         parseWriterCount(table.describeWriter(history.getRegistryId()).sourcePosition());
     List<String> writerIds =
@@ -79,7 +92,18 @@ final class SinkRecovery {
       }
     }
     for (WriterState state : states) {
-      CheckpointRegister.registerCheckpoint(table, history, state.transactions());
+      if (!hasUncommittedRows(state, history)) {
+        continue;
+      }
+      Transaction last = state.transactions().get(state.transactions().size() - 1);
+      if (jobRegister != null) {
+        jobRegister.registerRestoredRows(last.checkpointId());
+      }
+      new CheckpointRegister(table, history)
+          .advancePosition(
+              restoredHistory.containsRun(runId)
+                  ? last.getPosition(0)
+                  : restoredHistory.getRestorePosition());
       try (TransactionCommitter committer =
           new TransactionCommitter(table, allocator, history.getWriterId(state.writerIndex()))) {
         committer.commitTransactions(state.transactions(), history);
@@ -88,10 +112,45 @@ final class SinkRecovery {
     return history;
   }
 
+  /** A restore that commits nothing leaves the registers to the job that is still running. */
+  private boolean hasUncommittedRows(WriterState state, SinkHistory history) throws IOException {
+    if (state.transactions().isEmpty()) {
+      return false;
+    }
+    Transaction last = state.transactions().get(state.transactions().size() - 1);
+    int batchCount = last.readBatches(allocator, (rows, batchIndex) -> {});
+    return !last.getPosition(batchCount - 1)
+        .equals(readPosition(history.getWriterId(state.writerIndex())));
+  }
+
+  /**
+   * Fails a job without checkpoints if an attempt at another parallelism has begun to commit. Its
+   * rows had other subtasks, so a subtask's own writer does not show them.
+   */
+  void checkParallelismOfAttempts(SinkHistory history, int parallelism) {
+    if (isReplayAllowed) {
+      return;
+    }
+    // A single subtask registers nothing, so its writer is read before the registry.
+    boolean hasFirstWriterCommitted = table.getWriterSequence(history.getWriterId(0)) > 0;
+    String registryId = history.getRegistryId();
+    if (parallelism > 1 && !hasFirstWriterCommitted) {
+      CheckpointRegister.updatePosition(
+          table, registryId, Integer.toString(parallelism), stored -> false);
+    }
+    int firstParallelism =
+        Math.max(1, parseWriterCount(table.describeWriter(registryId).sourcePosition()));
+    if (firstParallelism != parallelism) {
+      throw new UnrecoverableException(
+          ("An earlier attempt committed to table=%s at parallelism=%d, and without checkpoints the"
+                  + " sink cannot tell at parallelism=%d which rows it had. See sink.allow-replay")
+              .formatted(table.getName(), firstParallelism, parallelism));
+    }
+  }
+
   /** Returns whether a checkpoint that is not in {@code history} has begun to commit its rows. */
   boolean hasSuccessor(SinkHistory history) {
-    CommitPosition position = readPosition(history.getCheckpointWriterId());
-    return position != null && !history.containsPosition(position);
+    return new CheckpointRegister(table, history.addRestore(runId)).findConflict() != null;
   }
 
   /** Detects a writer that is behind its state, which the history alone does not show. */

@@ -5,7 +5,6 @@ import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.table.types.logical.RowType;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the planner decided for one sink.
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param isOrderedByVersion whether a delete is an event with a version, and not a retraction
  * @param needsRestoredState whether a new job would drop its deletes of the table's existing rows
  * @param hasDisjointKeys whether no other statement of the job writes the keys of this one
- * @param inputCheck null for a compiled plan, all of whose operators have uids
  */
 record SinkSettings(
     TableReference table,
@@ -28,8 +26,7 @@ record SinkSettings(
     boolean isReplayAllowed,
     boolean isOrderedByVersion,
     boolean needsRestoredState,
-    boolean hasDisjointKeys,
-    @Nullable InputCheck inputCheck)
+    boolean hasDisjointKeys)
     implements Serializable {
 
   /** Returns the written columns outside the primary key. */

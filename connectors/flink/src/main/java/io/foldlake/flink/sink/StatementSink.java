@@ -1,22 +1,31 @@
 package io.foldlake.flink.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.flink.SerializedFields;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.streaming.api.datastream.CustomSinkOperatorUidHashes;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.transformations.LegacySinkTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.data.RowData;
+import org.jspecify.annotations.Nullable;
 
 /** The operators of one sink in a plan, with their uids. The planner adds sinks one by one. */
 final class StatementSink {
@@ -47,6 +56,9 @@ final class StatementSink {
   private final PositionalIds positionalIds;
   private final WriterIdentity identity;
   private final SinkOperator writerOperator;
+  private final boolean isUnbounded;
+  private final @Nullable StoredCheckpoint checkpoint;
+  private StateAssignment.@Nullable Sink operators;
 
   StatementSink(
       ProviderContext provider,
@@ -58,16 +70,21 @@ final class StatementSink {
     this.settings = settings;
     this.retractions = retractions;
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
-    earlierSinks = listSinks(environment);
+    earlierSinks =
+        listTransformations(environment).flatMap(step -> findOwner(step).stream()).toList();
+    isUnbounded = new PlanNode(input.getTransformation()).isUnbounded();
+    checkpoint = StoredCheckpoint.findPlanned(environment.getConfiguration());
     positionalIds =
         PositionalIds.findIds(
-            environment.getConfiguration().get(StateRecoveryOptions.SAVEPOINT_PATH),
+            checkpoint,
             settings.table(),
-            new PlanNode(input.getTransformation()).isUnbounded(),
+            isUnbounded,
             earlierSinks.stream().map(sink -> sink.positionalIds).toList());
     identity =
         new WriterIdentity(
-            settings.table().tableId(), generateUid("foldlake-sink"), positionalIds.writerId());
+            settings.table().tableId(),
+            provider.generateUid("foldlake-sink").orElseGet(this::selectUid),
+            positionalIds.writerId());
     writerOperator = new SinkOperator(settings, identity);
   }
 
@@ -75,16 +92,18 @@ final class StatementSink {
    * The planner creates {@code planEnvironment} for each plan. It wraps the job's environment,
    * which has the sinks of earlier calls of {@code attachAsDataStream}.
    */
-  private static List<StatementSink> listSinks(StreamExecutionEnvironment planEnvironment) {
+  private static Stream<Transformation<?>> listTransformations(
+      StreamExecutionEnvironment planEnvironment) {
     StreamExecutionEnvironment jobEnvironment =
         SerializedFields.getValue(planEnvironment, "realExecEnv");
     return Stream.of(jobEnvironment, planEnvironment)
-        .flatMap(environment -> environment.getTransformations().stream())
-        .flatMap(step ->
-            step instanceof SinkTransformation<?, ?> sink && sink.getSink() instanceof EndSink end
-                ? Stream.of(end.owner)
-                : Stream.empty())
-        .toList();
+        .flatMap(environment -> environment.getTransformations().stream());
+  }
+
+  private static Optional<StatementSink> findOwner(Transformation<?> step) {
+    return step instanceof SinkTransformation<?, ?> sink && sink.getSink() instanceof EndSink end
+        ? Optional.of(end.owner)
+        : Optional.empty();
   }
 
   private List<StatementSink> listEarlierSinksOfTable() {
@@ -93,14 +112,27 @@ final class StatementSink {
         .toList();
   }
 
+  static String formatUidPrefix(String tableId) {
+    return "foldlake-sink/" + tableId + "/";
+  }
+
   /**
-   * A compiled plan has its own uids. Any writer of a table can recover any other's state, so the
-   * index may pass to another statement.
+   * Any writer of a table can recover any other's state, so an index may pass to another statement.
+   * But Flink would not start a writer with the index of a finished one.
    */
-  private String generateUid(String name) {
-    return provider
-        .generateUid(name)
-        .orElse(name + "/" + settings.table().tableId() + "/" + listEarlierSinksOfTable().size());
+  private String selectUid() {
+    Set<String> usedUids = new HashSet<>();
+    earlierSinks.forEach(sink -> usedUids.add(sink.identity.uid()));
+    if (checkpoint != null && isUnbounded) {
+      checkpoint.states().stream()
+          .filter(OperatorState::isFullyFinished)
+          .forEach(state -> state.getOperatorUid().ifPresent(usedUids::add));
+    }
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> formatUidPrefix(settings.table().tableId()) + index)
+        .filter(uid -> !usedUids.contains(uid))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Refuses the plan, or else its first retraction, before that is in a checkpoint. */
@@ -146,7 +178,7 @@ final class StatementSink {
         || !Collections.disjoint(columns, otherColumns);
   }
 
-  DataStreamSink<?> addOperators() {
+  DataStreamSink<?> addOperators(boolean isBatch) {
     writerOperator.registerInJob(earlierSinks.stream().map(sink -> sink.writerOperator).toList());
     var writer =
         input
@@ -166,12 +198,67 @@ final class StatementSink {
                     .setWriterUidHash(positionalIds.endId())
                     .build())
             .name("end")
-            .uid(generateUid("foldlake-end"));
+            .uid(
+                provider
+                    .generateUid("foldlake-end")
+                    .orElse(identity.uid().replace("foldlake-sink", "foldlake-end")));
     // With another parallelism, Flink would distribute the changes of a key among subtasks.
     Transformation<RowData> rows = input.getTransformation();
     for (Transformation<?> step : List.of(writer.getTransformation(), end.getTransformation())) {
       step.setParallelism(rows.getParallelism(), rows.isParallelismConfigured());
     }
+    if (!isBatch) {
+      new ChangeOrder(input.getExecutionEnvironment().getParallelism())
+          .setPartitioners(writer.getTransformation());
+      operators =
+          new StateAssignment.Sink(
+              identity.tableId(),
+              new PlanNode(rows),
+              writer.getTransformation(),
+              end.getTransformation());
+      updateJobSettings(Stream.concat(earlierSinks.stream(), Stream.of(this)).toList());
+    }
     return end;
+  }
+
+  /** Sets what depends on all sinks of the job, given that this one is its last. */
+  private void updateJobSettings(List<StatementSink> sinks) {
+    StreamExecutionEnvironment environment = input.getExecutionEnvironment();
+    boolean hasOtherSinks =
+        listTransformations(environment)
+            .filter(step ->
+                step instanceof SinkTransformation || step instanceof LegacySinkTransformation)
+            .anyMatch(step -> findOwner(step).isEmpty());
+    var assignment =
+        new StateAssignment(
+            sinks.stream().map(sink -> requireNonNull(sink.operators)).toList(),
+            environment,
+            checkpoint,
+            hasOtherSinks);
+    assignment.setUids();
+    JobRegister.Settings registerSettings = sinks.size() > 1 ? createRegisterSettings(sinks) : null;
+    for (StatementSink sink : sinks) {
+      sink.writerOperator.setJobSettings(
+          assignment.createCheck(requireNonNull(sink.operators), sink.settings.table().name()),
+          registerSettings);
+    }
+  }
+
+  /**
+   * The table of a finished statement can be dropped while the job runs, so it is the last choice.
+   */
+  private static JobRegister.Settings createRegisterSettings(List<StatementSink> sinks) {
+    SinkSettings first =
+        Collections.min(
+                sinks,
+                Comparator.comparing((StatementSink sink) -> !sink.isUnbounded)
+                    .thenComparing(sink -> sink.identity.tableId()))
+            .settings;
+    List<String> uids = sinks.stream().map(sink -> sink.identity.uid()).sorted().toList();
+    return new JobRegister.Settings(
+        first.table(),
+        first.planId(),
+        OperatorUids.hashParts(first.table().tableId(), uids).substring(0, 8),
+        sinks.stream().anyMatch(sink -> sink.settings.isReplayAllowed()));
   }
 }

@@ -4,9 +4,11 @@ import io.foldlake.flink.UnrecoverableException;
 import java.io.DataInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.runtime.checkpoint.OperatorState;
@@ -14,6 +16,8 @@ import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The metadata of the checkpoint or savepoint that a job starts from.
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param states sorted by operator id, so that every subtask sees the same order
  */
 record StoredCheckpoint(String path, long checkpointId, List<OperatorState> states) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoredCheckpoint.class);
+
   /** Operators that the connector 0.1.0 added before a writer. */
   private static final List<String> REMOVED_OPERATORS = List.of("StatementMerge", "VersionReset");
 
@@ -60,6 +66,34 @@ record StoredCheckpoint(String path, long checkpointId, List<OperatorState> stat
       }
       return null;
     }
+  }
+
+  /** Returns null if the job has no path, or if the client has no access to checkpoint storage. */
+  static @Nullable StoredCheckpoint findPlanned(ReadableConfig configuration) {
+    String path = configuration.get(StateRecoveryOptions.SAVEPOINT_PATH);
+    try {
+      return path == null ? null : readMetadata(path, StoredCheckpoint.class.getClassLoader());
+    } catch (IOException e) {
+      LOGGER.info("Could not read the operator ids at path={}: {}", path, e.toString());
+      return null;
+    }
+  }
+
+  @Nullable OperatorState findState(String operatorId) {
+    return states.stream()
+        .filter(state -> state.getOperatorID().toHexString().equals(operatorId))
+        .findAny()
+        .orElse(null);
+  }
+
+  List<StoredWriter> readWriters() throws IOException {
+    List<StoredWriter> writers = new ArrayList<>();
+    for (OperatorState state : states) {
+      if (StoredWriter.isWriterState(state)) {
+        writers.add(StoredWriter.readWriter(state));
+      }
+    }
+    return writers;
   }
 
   static boolean hasName(OperatorState state, String operatorName) {

@@ -1,19 +1,27 @@
 package io.foldlake.flink.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.core.fs.CloseableRegistry;
 import org.apache.flink.core.fs.FSDataInputStream;
 import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.state.DefaultOperatorStateBackendBuilder;
 import org.apache.flink.runtime.state.OperatorStateHandle;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a {@link SinkOperator}, read directly from checkpoint storage. */
-record StoredWriter(OperatorState state, SinkHistory history) {
+record StoredWriter(
+    OperatorState state,
+    SinkHistory history,
+    @Nullable SinkHistory jobHistory,
+    Map<String, String> inputEntries) {
   static boolean isWriterState(OperatorState state) {
     return state.getOperatorName().orElse("").startsWith(SinkOperator.NAME_PREFIX)
         && !listHistoryHandles(state).isEmpty();
@@ -35,7 +43,11 @@ record StoredWriter(OperatorState state, SinkHistory history) {
                     listHistoryHandles(state).subList(0, 1),
                     streams)
                 .build()) {
-      return new StoredWriter(state, SinkHistory.decodeState(SinkHistory.openState(backend)));
+      return new StoredWriter(
+          state,
+          requireNonNull(SinkHistory.readHistory(backend, SinkHistory.STATE_NAME)),
+          SinkHistory.readHistory(backend, JobRegister.STATE_NAME),
+          SinkHistory.readEntries(backend, InputCheck.STATE_NAME));
     } catch (Exception e) {
       throw new IOException("Could not read the state of operator_id=" + state.getOperatorID(), e);
     }

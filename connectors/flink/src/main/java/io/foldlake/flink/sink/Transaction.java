@@ -5,8 +5,13 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.ObjIntConsumer;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
 /**
  * The rows that one subtask received between two checkpoints, in a local file.
@@ -22,6 +27,18 @@ record Transaction(String runId, long checkpointId, long schemaSnapshotId, Path 
 
   boolean containsPosition(CommitPosition position) {
     return position.runId().equals(runId) && position.checkpointId() == checkpointId;
+  }
+
+  /** Returns the number of batches. */
+  int readBatches(BufferAllocator allocator, ObjIntConsumer<VectorSchemaRoot> handler)
+      throws IOException {
+    int batchCount = 0;
+    try (ArrowStreamReader reader = new ArrowStreamReader(FileChannel.open(file), allocator)) {
+      while (reader.loadNextBatch()) {
+        handler.accept(reader.getVectorSchemaRoot(), batchCount++);
+      }
+    }
+    return batchCount;
   }
 
   void writeTransaction(DataOutputStream output) throws IOException {

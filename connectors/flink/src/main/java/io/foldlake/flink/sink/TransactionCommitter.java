@@ -5,13 +5,9 @@ import io.foldlake.client.TableWriter;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.flink.UnrecoverableException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +70,8 @@ final class TransactionCommitter implements AutoCloseable {
     }
     if (transaction != null) {
       try (TableWriter finalWriter = table.openWriter(writerId, sequence + 1)) {
-        readBatches(
-            transaction,
+        transaction.readBatches(
+            allocator,
             (rows, batchIndex) -> {
               var unused = finalWriter.commitRowsAsync(rows);
             });
@@ -108,8 +104,8 @@ final class TransactionCommitter implements AutoCloseable {
             ? lastPosition.batchIndex() + 1
             : 0;
     int batchCount =
-        readBatches(
-            transaction,
+        transaction.readBatches(
+            allocator,
             (rows, batchIndex) -> {
               if (batchIndex >= firstBatchIndex) {
                 var unused =
@@ -119,18 +115,6 @@ final class TransactionCommitter implements AutoCloseable {
             });
     current.awaitCommits();
     lastPosition = transaction.getPosition(batchCount - 1);
-  }
-
-  private int readBatches(Transaction transaction, ObjIntConsumer<VectorSchemaRoot> handler)
-      throws IOException {
-    int batchCount = 0;
-    try (ArrowStreamReader reader =
-        new ArrowStreamReader(FileChannel.open(transaction.file()), allocator)) {
-      while (reader.loadNextBatch()) {
-        handler.accept(reader.getVectorSchemaRoot(), batchCount++);
-      }
-    }
-    return batchCount;
   }
 
   @Override

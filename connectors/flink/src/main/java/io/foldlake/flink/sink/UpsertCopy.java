@@ -53,7 +53,7 @@ final class UpsertCopy {
 
   @SuppressWarnings("unchecked")
   private static Transformation<RowData> getInput(Transformation<RowData> step) {
-    return (Transformation<RowData>) step.getInputs().get(0);
+    return (Transformation<RowData>) ChangeOrder.skipPartitioner(step.getInputs().get(0));
   }
 
   private static Transformation<RowData> copyOperator(
@@ -70,7 +70,8 @@ final class UpsertCopy {
             input.isParallelismConfigured());
     copy.setDescription(step.getDescription());
     // Another sink can copy the same operator.
-    uidPrefix.ifPresent(uid -> copy.setUid(uid + "-" + copy.getTransitivePredecessors().size()));
+    uidPrefix.ifPresent(
+        uid -> copy.setUid(uid + "-" + new PlanNode(copy).listTransformations().size()));
     return copy;
   }
 }

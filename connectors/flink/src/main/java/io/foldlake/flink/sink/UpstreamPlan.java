@@ -39,6 +39,24 @@ record UpstreamPlan(PlanNode input) {
             && !node.getDescription().startsWith(node.getKind() + "(groupBy=["));
   }
 
+  /** Returns whether an event-time window ignores the late changes of a Foldlake table. */
+  boolean hasEventTimeWindow() {
+    return input.containsNode(node ->
+        node.getKind().contains("Window")
+            && node.containsNode(PlanNode::isFoldlakeScan)
+            && node.hasFieldValue("isEventTime", "true"));
+  }
+
+  /** Returns whether a stateful operator gets a watermark that cannot wait for a Foldlake scan. */
+  boolean hasWatermarkAfterScan() {
+    return input.containsNode(node ->
+        !OperatorIdentity.isStateless(node)
+            && !node.hasKind("SinkMaterializer", "ChangelogNormalize", "Join", "LookupJoin")
+            && !node.isGroupAggregate()
+            && node.containsNode(assigner ->
+                assigner.isWatermarkAssigner() && assigner.containsNode(PlanNode::isFoldlakeScan)));
+  }
+
   /** Returns true if the operators alone show that the result is updating. */
   boolean hasKnownUpdates() {
     if (input.isFoldlakeScan()

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
@@ -31,23 +32,27 @@ record WriterRestore(
     SinkSettings settings,
     FoldlakeClient client,
     SinkRecovery recovery,
+    @Nullable InputCheck inputCheck,
+    boolean isChained,
     boolean isCheckpointing,
     Path directory) {
   private static final ConfigOption<List<String>> DISCARDED_TABLE_IDS =
       ConfigOptions.key("foldlake.discarded-table-ids").stringType().asList().defaultValues();
 
-  /** Returns the history that the subtask continues, or null if the writer is new. */
+  /**
+   * Returns the history that the subtask continues, or null if the writer is new.
+   *
+   * @param restored that of the state which Flink has given to the subtask
+   * @param checkpoint the one that the job starts from, if its path is known; null in a failover
+   */
   @Nullable SinkHistory recoverStates(
-      String runId, WriterIdentity identity, List<WriterIdentity> jobWriters, boolean isChained)
+      @Nullable SinkHistory restored,
+      boolean isFailover,
+      @Nullable StoredCheckpoint checkpoint,
+      WriterIdentity identity,
+      List<WriterIdentity> jobWriters)
       throws Exception {
-    var historyState = SinkHistory.openState(context.getOperatorStateStore());
-    SinkHistory history =
-        historyState.iterator().hasNext() ? SinkHistory.decodeState(historyState) : null;
-    boolean isFailover = history != null && history.lastCheckpointIds().containsKey(runId);
-    StoredCheckpoint checkpoint =
-        isFailover
-            ? null
-            : StoredCheckpoint.findRestored(environment, context.getRestoredCheckpointId());
+    SinkHistory history = restored;
     if (isCheckpointing && !isFailover && checkpoint == null) {
       refuseIgnoredState();
     }
@@ -57,18 +62,22 @@ record WriterRestore(
     if (predecessor != null) {
       history = predecessor.history();
     }
-    if (settings.inputCheck() != null) {
-      settings
-          .inputCheck()
-          .checkInput(
-              context.getOperatorStateStore(),
-              environment,
-              isChained,
-              history == null ? null : checkpoint);
+    if (history != null) {
+      settings.table().checkTableId(history.tableId());
+    }
+    if (inputCheck != null && !isFailover) {
+      if (history != null) {
+        Map<String, String> stored =
+            predecessor == null
+                ? SinkHistory.readEntries(context.getOperatorStateStore(), InputCheck.STATE_NAME)
+                : predecessor.inputEntries();
+        inputCheck.checkContinuedWriter(stored, environment, isChained, checkpoint);
+      } else if (checkpoint != null) {
+        inputCheck.checkInputs(readInputEntriesOfTable(checkpoint), checkpoint);
+      }
     }
     TaskInfo task = environment.getTaskInfo();
     if (history != null) {
-      settings.table().checkTableId(history.tableId());
       List<WriterState> states =
           predecessor == null
               ? readOwnStates()
@@ -85,6 +94,15 @@ record WriterRestore(
       }
     }
     return history;
+  }
+
+  private Map<String, String> readInputEntriesOfTable(StoredCheckpoint checkpoint)
+      throws IOException {
+    return checkpoint.readWriters().stream()
+        .filter(writer -> writer.history().tableId().equals(settings.table().tableId()))
+        .map(StoredWriter::inputEntries)
+        .findFirst()
+        .orElse(Map.of());
   }
 
   /** A task without state cannot distinguish a restore without a path from a first start. */
@@ -114,9 +132,7 @@ record WriterRestore(
     if (states.stream().allMatch(state -> state.transactions().isEmpty())) {
       return;
     }
-    var tableRecovery =
-        new SinkRecovery(
-            openRemovedTable(writer), client.getAllocator(), settings.isReplayAllowed());
+    SinkRecovery tableRecovery = recovery.withTable(openRemovedTable(writer));
     // The statement can have moved to another job, which has committed these rows.
     if (!tableRecovery.hasSuccessor(writer.history())) {
       tableRecovery.recoverWriters(writer.history(), states);

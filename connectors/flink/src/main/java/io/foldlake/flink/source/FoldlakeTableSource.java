@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.api.ValidationException;
@@ -114,10 +113,6 @@ public final class FoldlakeTableSource
                 ? new SubmissionSnapshot(table, settings.isBatch())
                 : null);
     return SourceProvider.of(source.hasIdleTimeout() ? new SingleReaderSource(source) : source);
-  }
-
-  public static boolean isFoldlakeSource(Source<?, ?, ?> source) {
-    return source instanceof FoldlakeSource || source instanceof SingleReaderSource;
   }
 
   @Override

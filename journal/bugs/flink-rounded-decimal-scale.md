@@ -1,0 +1,28 @@
+# WRONG-42: the Flink sink stores a rounded decimal 10 or 100 times too small
+
+## Symptom
+
+Independent testing of 0.2.0 found it. `ROUND(amount, digits)` with a column for the digits stored 1234.56 as 12.35. Above 18 digits the job failed.
+
+## Cause
+
+Flink 2.3 declares the argument's scale for the result, and returns a `DecimalData` of a smaller one. The sink took the unscaled value, as Flink's binary rows do.
+
+## Fix
+
+The sink rescales. That alone is too late behind an exchange, so `RoundedDecimals` also rescales the output columns of every generated operator that calls `ROUND` or `TRUNCATE`.
+A result that no longer fits its type fails the job.
+
+Patching the generated code was rejected: it does not show the declared type, and the planner can reduce the digits to a literal after it has inferred that type.
+
+## Cost
+
+One comparison for each decimal in the sink and in those operators; not timed.
+
+## Not covered
+
+A use within the same expression, as in `ARRAY[ROUND(amount, digits)]`, and queries without a Foldlake sink. That is Flink's defect, and the manual gives the cast that avoids it.
+
+## Test
+
+`FlinkSinkTest.keepsValueThatIsRoundedToDigitsOfColumn`.

@@ -1,0 +1,56 @@
+# LOSS-24: a changed Flink job gives state to other operators
+
+## Symptom
+
+Independent testing of 0.2.0 found six forms. After a statement was removed, a source restarted or took another's position, and a temporal or lookup join lost its rows.
+Reordered aggregates exchanged their sums. A job's first statement could not be removed.
+
+## Cause
+
+Flink identifies an operator without a uid by its position. `InputCheck` compared one id and the operator kinds, and `ignore-unclaimed-state`, which a removal needs, waived it unless a listed kind was present.
+
+## Fix
+
+Every operator before a sink gets a uid from what it computes (`OperatorUids`), so its state follows it. An operator is stateful unless `OperatorIdentity` knows that it is not.
+Each writer stores the identities of the last stateful operators before its table. A restore may lose some of them or gain some, but not both, and a gained one may not follow a restored
+scan or stateful operator, whose earlier rows it would miss. No option waives this.
+
+| Edit that 0.2.0 restored, and that changes a uid | How it still restores |
+|---|---|
+| A filter before the sink, or another consumer | A table's only source without state takes its only state without a source |
+| A renamed source column | `ColumnRenames` derives the uids with the stored names |
+| An added column, or a removed statement that shared the scan | Projections and plain column selections are not part of an identity |
+| A lookup's capacity or timeout | Neither are they |
+
+For a checkpoint of 0.2.0 or 0.1.0, `PositionalGraph` generates the graph of the Foldlake sinks without uids, which gives the former ids. If they do not cover the checkpoint's states, the job has
+other sinks or was edited. It then keeps positional ids, and `PositionCheck` refuses any moved operator.
+
+## What failed
+
+**Uid hashes for sources.** The first migration set each former id as a uid hash. The fixtures then gave a sum of 27 for 17, without an error: Flink 2.3 honours a uid hash for the readers' state, but
+looks up the enumerator's by the generated id, so the splits were assigned twice. `UidSuffix` now extends the uid so that it hashes to the former id, by inverting MurmurHash3.
+
+**Comparing the names of sources** with a positional checkpoint refused a renamed table. A Foldlake source compares its table id itself.
+
+Rejected after reading Flink's source, without being built:
+
+- A uid set in `FoldlakeTableSource`, which needs no sink. It changes the positional ids after the source, so no job of 0.2.0 with another connector's sink would restore.
+- Always setting the positional ids as uid hashes, so that the client need not read the checkpoint. Another connector's source can have that id in the same job, and a failover would take its state.
+- Positional ids with a stricter check. It refuses almost every removal.
+
+## Cost
+
+- The client must be able to read the checkpoint of a job that began under 0.2.0, or the job needs `foldlake.positional-operator-ids=true`.
+- A changed alias of a stateful operator, or a renamed sink column under `ON CONFLICT`, is now refused.
+- A new statement on a restored scan is refused; 0.2.0 silently gave it only the later changes.
+- The uids hash Flink's operator descriptions. A Flink release that changes those needs a migration.
+
+## Not covered
+
+A savepoint of 0.2.0 has no descriptions, so it cannot show that two statements into one table were exchanged; restore it once unchanged. A program that gives such a savepoint and
+`allowNonRestoredState` only to its `StreamGraph`, and not to the configuration, starts without state. Operators that lead only to other connectors' sinks keep Flink's positional ids.
+
+## Tests
+
+`FlinkJobEditTest` generates jobs, removes, adds and reorders their statements with lagging sources, and compares each table with batch mode. `FlinkWriterStateTest` has the single cases, and
+`FlinkReleaseSavepointTest` three savepoints that 0.2.0 wrote.

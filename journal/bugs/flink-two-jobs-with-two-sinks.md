@@ -1,0 +1,24 @@
+# STOP-40: two Flink jobs with two sinks from one savepoint both fail
+
+## Symptom
+
+Independent testing of 0.2.0 found it. Each job committed to one table. Both then failed, and neither their checkpoints nor the savepoint restored.
+
+## Cause
+
+Each sink had [its own register](flink-two-jobs-from-one-savepoint.md), and each job won one.
+
+## Fix
+
+The sinks of a job advance one `JobRegister` before their own, also before they commit restored rows. It is a writer id in one of their tables. Every sink stores its history, and a sink without one
+takes it from the restored checkpoint, so that two jobs from a savepoint of 0.2.0 agree too.
+
+Its id includes a hash of the job's sinks, since the two parts of a job that is split must both continue. So two jobs from one state that share only some sinks can still both fail.
+
+## Cost
+
+In a job with several sinks, each checkpoint with rows takes one more read in each subtask, and one more commit without rows. That commit goes to the register's table, whichever table has the rows.
+
+## Test
+
+`FlinkSinkTest.continuesOneOfTwoJobsThatHaveRowsForDifferentSinks`.
