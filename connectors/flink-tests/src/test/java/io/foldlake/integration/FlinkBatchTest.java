@@ -17,6 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.runtime.jobgraph.JobGraph;
+import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CollectionUtil;
@@ -156,6 +159,52 @@ class FlinkBatchTest {
                 "SELECT weight, id FROM parcels /*+ OPTIONS('scan.snapshot-id' = '%d') */"
                     .formatted(firstSnapshotId)))
         .containsExactlyInAnyOrder(Row.of(5, 1L), Row.of(7, 2L));
+  }
+
+  /**
+   * A mini cluster that closes suspends its job, as a job manager that loses its leadership does.
+   */
+  @Test
+  void keepsItsPinForTheNextAttemptOfSuspendedJob() throws Exception {
+    for (String name : List.of("suspended", "suspended_control", "suspended_copy")) {
+      createTable(name, "weight INT", ", 'snapshot_retention' = '0s'");
+    }
+    long scannedSnapshotId = cluster.commitRows("suspended", List.of(1, 1));
+    // Its task managers close first, which must not end the job.
+    var batch =
+        cluster.createEnvironment(
+            "batch",
+            Map.of(
+                "parallelism.default",
+                "1",
+                "restart-strategy.type",
+                "fixed-delay",
+                "restart-strategy.fixed-delay.attempts",
+                "100"));
+    batch.executeSql(
+        "CREATE TEMPORARY TABLE slow_ids (id INT NOT NULL) WITH ('connector' = 'datagen', 'rows-per-second' = '1', 'number-of-rows' = '9999')");
+    JobGraph graph =
+        FlinkTestCluster.planJob(
+            batch,
+            "INSERT INTO suspended_copy SELECT a.* FROM suspended AS a JOIN slow_ids AS b ON a.id = b.id");
+    MiniCluster flink = FlinkTestCluster.startFlink();
+    try {
+      flink.submitJob(graph).join();
+      ProcessCluster.waitUntil(() ->
+          flink.getExecutionGraph(graph.getJobID()).join().getAllVertices().values().stream()
+              .anyMatch(vertex ->
+                  vertex.getName().contains("Source: suspended")
+                      && vertex.getAggregateState() == ExecutionState.FINISHED));
+    } finally {
+      flink.close();
+    }
+    for (int weight = 2; weight <= 4; weight++) {
+      cluster.commitRows("suspended", List.of(1, weight));
+      long snapshotId = cluster.commitRows("suspended_control", List.of(1, weight));
+      FlinkTestCluster.awaitExpiry(cluster.client.openTable("suspended_control"), snapshotId - 1);
+    }
+    assertThat(cluster.client.openTable("suspended").describeTable().earliestSnapshotId())
+        .isLessThanOrEqualTo(scannedSnapshotId);
   }
 
   @Test

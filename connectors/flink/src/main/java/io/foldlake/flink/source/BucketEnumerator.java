@@ -57,6 +57,9 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private final Set<Integer> inFlightBuckets = new HashSet<>();
   private final CheckpointAlignment alignment;
 
+  /** Null in streaming mode, where an attempt without a checkpoint takes a new snapshot. */
+  private final @Nullable JobTermination termination;
+
   /** Cleared before the consumer is set, so a savepoint after that records a finished scan. */
   private boolean isScanning;
 
@@ -78,6 +81,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
     this.source = source;
     this.context = context;
     alignment = new CheckpointAlignment(context);
+    termination = source.settings().isBatch() ? new JobTermination(context) : null;
     client = source.table().connection().connectClient();
     try {
       table = source.table().openTable(client);
@@ -310,12 +314,12 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
     alignment.resumeUnalignedCheckpoints();
   }
 
-  /** A pin that a checkpoint may need stays until its lease ends. */
+  /** A pin stays until its lease ends if a checkpoint or a batch job's next attempt may need it. */
   @Override
   public void close() {
     alignment.resumeUnalignedCheckpoints();
     try (client) {
-      if (isPinned && !isCheckpointed) {
+      if (isPinned && !isCheckpointed && (termination == null || termination.hasJobEnded())) {
         table.unpinSnapshot(initialState.pinName());
       }
     } catch (FoldlakeException e) {
