@@ -15,7 +15,11 @@ The output of a failed merge or prepare stayed until orphan collection, and the 
   request to compact fails once nothing else remains of it.
 - A TTL pass has small commits, and ends after one full commit while the disks have less than twice their reserve. It does not stop altogether there,
   because expiry is what frees the disks in the end.
+- A client's delete of the same rows left its changelog too, and another table refused commits for all of the 40 s observed. So a table collects its orphans as soon as
+  the disks are at the reserve, and a failed large commit no longer holds the orphan floor. A client that repeats such a commit fills the disks again each time.
 - The gauge `postponed_jobs` and the problem of that name show both.
+
+In one run each, the other table then had no refusal. All 8,000 rows expired within 15 s, and `compact` failed after 7 s.
 
 ## Alternatives
 

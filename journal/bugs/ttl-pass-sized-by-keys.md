@@ -16,6 +16,8 @@ large by its staged size, so 4 GB of before-images were written in an ordinary r
 deletes are appended 1 MiB at a time. For the committer, a commit's size is the greater of its staged size and its row count times the mean,
 which decides whether it is large, its size class, and when a group is full.
 
+In one run each on 4 cores, a one-row commit then waited at most 0.3 s beside the pass, which took 22 s, and 0.2 s beside the client's delete, which took 88 s.
+
 ## Alternatives
 
 - The sum of both sizes would halve the threshold for every ordinary upsert.

@@ -27,7 +27,7 @@ final class Metrics {
 
   /** Matches the entries of {@link NodeSample#counters} that are not cumulative. */
   private static final Pattern GAUGE_NAME =
-      Pattern.compile("_(used|capacity|open|cached)_|^row_file_bytes$|^active_");
+      Pattern.compile("_(used|capacity|open|cached)_|^row_file_bytes$|^(active|postponed)_");
 
   /** The members of a {@link CounterFamily} that are also metrics of their own. */
   private static final Set<String> UNLABELLED_NAMES =

@@ -41,9 +41,13 @@ final class LargeCommits {
     return preparations.stream().filter(LargeCommit::isReady).toList();
   }
 
-  /** Returns {@code Long.MAX_VALUE} without a preparation. */
+  /** Returns {@code Long.MAX_VALUE} without a preparation whose objects are needed. */
   long findMinimum(ToLongFunction<LargeCommit> getter) {
-    return preparations.stream().mapToLong(getter).min().orElse(Long.MAX_VALUE);
+    return preparations.stream()
+        .filter(preparation -> !preparation.isReady() || !preparation.getCommit().isResolved())
+        .mapToLong(getter)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Discards the early chunks, which have the columns from before an alteration. */

@@ -21,7 +21,7 @@ final class PendingCommit {
   private volatile BitSet buckets;
   private @Nullable Long delayedSinceNanos;
   private @Nullable GracePeriod gatewayGrace;
-  private boolean isResolved;
+  private volatile boolean isResolved;
   private boolean isInRound;
   private boolean isIsolated;
   private boolean canHaveManifest;

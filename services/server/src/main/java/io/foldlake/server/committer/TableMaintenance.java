@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.runtime.Backoff;
+import io.foldlake.runtime.RetryDelay;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
@@ -52,6 +53,8 @@ final class TableMaintenance implements AutoCloseable {
   /** A collection visits every object, so a table with millions of them runs it less often. */
   private static final long MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT = 1_000_000;
 
+  private static final Duration FIRST_FULL_DISK_DELAY = Duration.ofSeconds(4);
+  private static final Duration MAX_FULL_DISK_DELAY = Duration.ofMinutes(10);
   private static final Duration MAX_PERIOD_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** How long a requested collection waits for the compactions of the epoch that it ends. */
@@ -74,6 +77,8 @@ final class TableMaintenance implements AutoCloseable {
   private volatile long objectCount;
 
   /** Accessed only by the periodic task. */
+  private final RetryDelay fullDiskDelay;
+
   private long latestCollectionNanos;
 
   private long orphanPeriod;
@@ -122,6 +127,7 @@ final class TableMaintenance implements AutoCloseable {
     latestCollectionNanos = context.scheduler().getNanoTime();
     orphanInterval = settings.orphanCollectionInterval();
     orphanPeriod = computeOrphanPeriod();
+    fullDiskDelay = new RetryDelay(context.scheduler(), FIRST_FULL_DISK_DELAY, MAX_FULL_DISK_DELAY);
     previousFloors = new GarbageCollector.Floors(state.snapshotFloor(), state.changelogFloor());
   }
 
@@ -179,6 +185,7 @@ final class TableMaintenance implements AutoCloseable {
                   if (advanceOrphanPeriod() && isOrphanCollectionDue()) {
                     runExclusively(this::collectOrphansIfDue);
                   }
+                  collectOrphansOnFullDisks();
                 }));
     periodicTasks.forEach(PeriodicTask::start);
   }
@@ -419,6 +426,16 @@ final class TableMaintenance implements AutoCloseable {
     } else {
       latestCollectionNanos = nowNanos;
       collectOrphans();
+    }
+  }
+
+  /** The output of a failed commit can be what fills them, and stops the commits of all tables. */
+  private void collectOrphansOnFullDisks() {
+    if (context.store().hasSpaceForCommits()) {
+      fullDiskDelay.recordSuccess();
+    } else if (!fullDiskDelay.isWaiting() && isOrphanCollectionDue()) {
+      fullDiskDelay.recordFailure();
+      expireAndCollect();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.simulation;
 
+import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
 import static io.foldlake.faulttests.simulation.Scenario.delete;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.putRange;
@@ -35,8 +36,8 @@ class DiskSpaceScenarioTest {
   private static final int IMAGE_COUNT = 300;
   private static final int FREE_FILE_COUNT = 4;
 
-  /** The stored outputs of merges. */
-  private final Set<String> mergedNames = new HashSet<>();
+  /** The stored objects of the work that does not fit. */
+  private final Set<String> outputNames = new HashSet<>();
 
   private int refusedCount;
 
@@ -50,12 +51,12 @@ class DiskSpaceScenarioTest {
               LongStream.range(0, 60)
                   .mapToObj(index -> delete(10 * index))
                   .toArray(History.Operation[]::new));
-          scenario.cluster.setInterceptor(this::limitMergeOutput);
+          scenario.cluster.setInterceptor(call -> limitOutput(call, "putInBackground"));
 
           assertThatThrownBy(() -> scenario.callTable(scenario.findCommitter(), this::compactTable))
               .hasMessageContaining("has filled the disks");
 
-          assertThat(mergedNames).isEmpty();
+          assertThat(outputNames).isEmpty();
           assertThat(scenario.cluster.sumCounter("postponed_jobs")).isEqualTo(1);
           int firstRefusedCount = refusedCount;
           scenario.commitRows(put(1, "b"));
@@ -71,25 +72,42 @@ class DiskSpaceScenarioTest {
         });
   }
 
+  @Test
+  void freesTheOutputOfALargeCommitThatFillsTheDisks() {
+    Scenario.runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.cluster.setInterceptor(call -> limitOutput(call, "put"));
+
+          assertFailure(
+              ErrorCode.BACKPRESSURE,
+              () -> scenario.commitRows(putRange(0, 600, "a".repeat(1000))));
+          scenario.sleepSeconds(25);
+
+          assertThat(refusedCount).isPositive();
+          assertThat(outputNames).isEmpty();
+        });
+  }
+
   private boolean compactTable(TableHandle table) {
     table.compactTable();
     return true;
   }
 
-  private Object limitMergeOutput(CallInterceptor.Call call) {
-    switch (call.getMethodName()) {
-      case "hasSpaceForCommits" -> {
-        return mergedNames.size() < FREE_FILE_COUNT;
+  private Object limitOutput(CallInterceptor.Call call, String putMethodName) {
+    if (call.getMethodName().equals("hasSpaceForCommits")) {
+      return outputNames.size() < FREE_FILE_COUNT;
+    }
+    if (call.getMethodName().equals("delete")) {
+      ((Collection<?>) call.arguments[0]).forEach(outputNames::remove);
+    } else if (call.getMethodName().equals(putMethodName)
+        && call.arguments[0] instanceof String name
+        && name.endsWith(".parquet")) {
+      if (outputNames.size() == FREE_FILE_COUNT) {
+        refusedCount++;
+        throw new FoldlakeException(ErrorCode.BACKPRESSURE, "the disk is full");
       }
-      case "putInBackground" -> {
-        if (mergedNames.size() == FREE_FILE_COUNT) {
-          refusedCount++;
-          throw new FoldlakeException(ErrorCode.BACKPRESSURE, "the disk is full");
-        }
-        mergedNames.add((String) call.arguments[0]);
-      }
-      case "delete" -> ((Collection<?>) call.arguments[0]).forEach(mergedNames::remove);
-      default -> {}
+      outputNames.add(name);
     }
     return call.invokeMethod();
   }
