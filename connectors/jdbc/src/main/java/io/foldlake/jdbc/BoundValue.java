@@ -17,6 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A parameter's value. A nested one becomes a SQL constructor with a parameter for each scalar. */
 interface BoundValue {
+  /** A value that is one parameter. */
+  record Scalar(SqlParameter value) implements BoundValue {
+    @Override
+    public String formatExpression(List<SqlParameter> parameters) {
+      parameters.add(value);
+      return "$" + parameters.size();
+    }
+  }
+
   /** Appends the scalars to {@code parameters}, and returns an expression that refers to them. */
   String formatExpression(List<SqlParameter> parameters);
 
@@ -28,7 +37,9 @@ interface BoundValue {
     if (value instanceof Array array) {
       return convertValue(getElements(array), calendar);
     } else if (value instanceof Collection<?> elements) {
-      return combineValues("[", convertValues(elements), "]");
+      List<BoundValue> values = convertValues(elements);
+      PackedList packed = PackedList.packValues(values);
+      return packed != null ? packed : combineValues("[", values, "]");
     } else if (value instanceof Map<?, ?> map) {
       return combineValues("map(", convertValues(List.of(map.keySet(), map.values())), ")");
     } else if (value instanceof Struct struct) {
@@ -40,14 +51,10 @@ interface BoundValue {
               .toList(),
           calendar);
     }
-    SqlParameter parameter =
+    return new Scalar(
         value instanceof java.util.Date date
             ? LegacyTimes.createParameter(date, calendar)
-            : SqlParameter.convertValue(value);
-    return parameters -> {
-      parameters.add(parameter);
-      return "$" + parameters.size();
-    };
+            : SqlParameter.convertValue(value));
   }
 
   /** JDBC has no type code for UUID, so such an array holds strings. */
