@@ -11,3 +11,6 @@ Flight SQL command on DoExchange, whose reader exists at once. That replaces the
 
 The cost is one thread start for each message that the main thread reads. The tests are `test_interrupts_the_reader_of_an_idle_table`, `test_cancels_an_interrupted_query` and
 `test_interrupts_the_parallel_scan_of_a_gateway_that_keeps_refusing`.
+
+On an overloaded machine (load average 140), in four alternating runs, a main thread read a backlog of one-row snapshots in 4.0 to 6.6 ms each, against 1.1 to 2.8 ms before.
+Lookups took 17 to 20 ms, against 13 to 21 ms. Other threads read without the handoff. A thread for each stream that reads ahead should remove most of that cost, and was not tried.
