@@ -189,8 +189,11 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     cluster.commitRows(sourceName, List.of(2, 20));
     tables.getConfig().set(IGNORE_OPTION, "true");
     runJob(copy);
+    cluster.commitRows(sourceName, List.of(3, 30));
+    tables.getConfig().set(IGNORE_OPTION, "false");
+    runJob(copy);
     assertThat(cluster.scanRows(targetName))
-        .containsExactlyInAnyOrder(List.of(-1, 0), List.of(1, 10), List.of(2, 20));
+        .containsExactlyInAnyOrder(List.of(-1, 0), List.of(1, 10), List.of(2, 20), List.of(3, 30));
   }
 
   @Test
@@ -234,6 +237,19 @@ class FlinkWriterStateTest extends StoppedJobFixture {
     cluster.commitRows(sourceName, List.of(3, 30));
     runJob(sum);
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 44L));
+  }
+
+  @Test
+  void keepsPositionOfSourceAfterEditsOfItsFilter() throws Exception {
+    runJob(insert);
+    // A source that scanned again would overwrite this row.
+    cluster.commitRows(targetName, List.of(1, -1));
+    for (int key : List.of(2, 3, 4)) {
+      cluster.commitRows(sourceName, List.of(key, 20));
+      runJob(insert + " WHERE weight > " + key / 2);
+    }
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, -1), List.of(2, 20), List.of(3, 20), List.of(4, 20));
   }
 
   @Test

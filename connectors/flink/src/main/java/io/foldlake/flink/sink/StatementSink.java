@@ -9,7 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.dag.Transformation;
@@ -118,18 +119,25 @@ final class StatementSink {
 
   /**
    * Any writer of a table can recover any other's state, so an index may pass to another statement.
-   * But Flink would not start a writer with the index of a finished one.
+   * But Flink would not start a writer with the index of a finished one. That can leave gaps, so
+   * the stored indexes come first.
    */
   private String selectUid() {
     Set<String> usedUids = new HashSet<>();
     earlierSinks.forEach(sink -> usedUids.add(sink.identity.uid()));
-    if (checkpoint != null && isUnbounded) {
-      checkpoint.states().stream()
-          .filter(OperatorState::isFullyFinished)
-          .forEach(state -> state.getOperatorUid().ifPresent(usedUids::add));
+    String prefix = formatUidPrefix(settings.table().tableId());
+    SortedSet<Integer> storedIndexes = new TreeSet<>();
+    for (OperatorState state :
+        checkpoint == null ? List.<OperatorState>of() : checkpoint.states()) {
+      String uid = state.getOperatorUid().orElse("");
+      if (isUnbounded && state.isFullyFinished()) {
+        usedUids.add(uid);
+      } else if (uid.startsWith(prefix)) {
+        storedIndexes.add(Integer.parseInt(uid.substring(prefix.length())));
+      }
     }
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> formatUidPrefix(settings.table().tableId()) + index)
+    return Stream.concat(storedIndexes.stream(), Stream.iterate(0, index -> index + 1))
+        .map(index -> prefix + index)
         .filter(uid -> !usedUids.contains(uid))
         .findFirst()
         .orElseThrow();
