@@ -299,13 +299,13 @@ class DebeziumReplayTest extends DebeziumEventTest {
   @Test
   void appliesTheTransactionAfterARepeatedSnapshot() throws IOException {
     DebeziumSource source = new DebeziumSource(false);
-    source.insertRows(2);
+    source.insertRows(2, 7);
     source.runInOneTransaction(() -> {
       source.deleteRow(2);
       source.insertRows(3);
     });
     source.takeSnapshot();
-    Collections.rotate(source.listEventsFrom(1), 1);
+    Collections.rotate(source.listEventsFrom(2), 2);
     assertImports("repeated_snapshot", source);
   }
 
@@ -344,7 +344,7 @@ class DebeziumReplayTest extends DebeziumEventTest {
 
   /** Each position skips the events through LSN 110, and includes no later one. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void readsThePositionOfEveryVersion(int version) throws IOException {
     Table table = createTable("version" + version);
     try (var writer = table.openWriter("debezium-d41d8cd9-8f00-3204-a980-0998ecf8427e")) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.client.Table;
 import io.foldlake.transfer.debezium.MissingKeys;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.IntVector;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A snapshot deletes the keys that it lacks only if it is declared to have all rows of the source.
  */
 class DebeziumSnapshotTest extends DebeziumEventTest {
+  private static final String WRITER_ID = "debezium-d41d8cd9-8f00-3204-a980-0998ecf8427e";
+
   /** Returns a source whose events are the inserts of four keys, of which 2 is gone. */
   private static DebeziumSource createSourceWithLostDelete() {
     DebeziumSource source = new DebeziumSource(false);
@@ -105,13 +110,9 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"blocking", "last_row", "first_row", "mysql", "other_writer"})
+  @ValueSource(strings = {"blocking", "mysql", "other_writer"})
   void refusesToGuessWhetherASnapshotCoversTheTable(String kind) throws IOException {
     DebeziumSource source = createSourceWithLostDelete();
-    if (kind.endsWith("_row")) {
-      source.deleteRowWithoutEvent(3);
-      source.deleteRowWithoutEvent(4);
-    }
     if (kind.equals("blocking")) {
       source.takeBlockingSnapshot(_ -> true);
     } else {
@@ -119,12 +120,10 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
     }
     int endIndex = source.events.size() - 1;
     source.insertRows(5);
-    source.events.replaceAll(event ->
-        switch (kind) {
-          case "mysql" -> event.replace("postgresql", "mysql").replace("sequence", "file");
-          case "first_row" -> event.replace("\"last\"", "\"first\"");
-          default -> event;
-        });
+    if (kind.equals("mysql")) {
+      source.events.replaceAll(
+          event -> event.replace("postgresql", "mysql").replace("sequence", "file"));
+    }
     for (String action : List.of("delete", "keep")) {
       for (int start : List.of(0, endIndex)) {
         Table table = createTable(kind + action + start);
@@ -142,6 +141,108 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
         }
       }
     }
+  }
+
+  /** The snapshot of a table with one row has the same events. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void deletesNothingAfterOnlyTheFirstOrLastRow(int readIndex) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    Table table = createTable("single_read" + readIndex);
+    importEvents(table, source.events);
+    runImport(
+        table, List.of(source.events.get(readIndex)), "--missing-keys=delete", "--reapply-events");
+    assertRows(table, source);
+
+    List<String> expectedRows = source.listRows();
+    source.insertRows(5);
+    assertThatThrownBy(() -> importEvents(table, source.listEventsFrom(7)))
+        .hasMessageContainingAll("first or last row", "--missing-keys keep");
+    assertRows(table, expectedRows);
+  }
+
+  @Test
+  void deletesNothingWithoutTheFirstRowOfEachSourceTable() throws IOException {
+    List<String> markers =
+        List.of("first", "last_in_data_collection", "first_in_data_collection", "last");
+    List<String> events = new ArrayList<>();
+    for (int id = 0; id < markers.size(); id++) {
+      events.add(
+          "{'op':'r','source':{'table':'part%d','snapshot':'%s'},'after':{'id':%d}}"
+              .formatted(id / 2, markers.get(id), id)
+              .replace('\'', '"'));
+    }
+    Table table = createTable("two_sources");
+    String[] options = {"--source-table=part0,part1", "--missing-keys=delete", "--reapply-events"};
+    runImport(table, events, options);
+    assertThatThrownBy(() -> runImport(table, events.subList(1, 4), options))
+        .hasMessageContaining("import the whole snapshot again");
+    assertThat(table.describeTable().rowCount()).isEqualTo(4);
+  }
+
+  /** The import is interrupted after the first row of the snapshot, which is event 4. */
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "restore", "version3"})
+  void refusesToDeleteKeysIfTheEarlierRowsOfTheSnapshotAreNotKnown(
+      String cause, @TempDir Path directory) throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    source.takeSnapshot();
+    String name = "unknown_rows_" + cause;
+    Table original = createTable(name);
+    long snapshotId = importEvents(original, source.events.subList(0, 4)).snapshotId();
+    importEvents(original, source.events.subList(4, 5));
+    switch (cause) {
+      case "backup" -> replaceWithBackup(original, directory);
+      case "restore" -> {
+        commitRows(original, List.of(2, "edited", 0, "[]"));
+        original.restoreTable(snapshotId);
+      }
+      default -> {
+        try (var writer = original.openWriter(WRITER_ID)) {
+          writer.commitPosition(
+              Objects.requireNonNull(writer.getSourcePosition())
+                  .replaceFirst("\"version\":4,\"tableHash\":-?\\d+", "\"version\":3")
+                  .replace("\"isPartial\":false,", "")
+                  .replace("STARTED", "FIRST_ROW"));
+        }
+      }
+    }
+    Table table = client.openTable(name);
+    importEvents(table, source.events.subList(5, 6));
+    assertThatThrownBy(() -> importEvents(table, source.listEventsFrom(6)))
+        .hasMessageContainingAll("line=1", "import the whole snapshot again with --reapply-events");
+    assertThat(table.describeTable().rowCount()).isEqualTo(4);
+
+    runImport(table, source.listEventsFrom(4), "--missing-keys=delete", "--reapply-events");
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesToSkipEventsThatARestoreBeforeABackupHasUndone(@TempDir Path directory)
+      throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1, 2);
+    Table original = createTable("restored_backup");
+    long snapshotId = importEvents(original, source.events).snapshotId();
+    source.changeKeys(id -> id + 1);
+    importEvents(original, source.listEventsFrom(2));
+    original.restoreTable(snapshotId);
+    replaceWithBackup(original, directory);
+
+    Table table = client.openTable("restored_backup");
+    assertThatThrownBy(() -> importEvents(table, source.listEventsFrom(2)))
+        .hasMessageContainingAll("line=1 precedes", "--reapply-events");
+    runImport(table, source.listEventsFrom(2), "--reapply-events");
+    assertRows(table, source);
+  }
+
+  private void replaceWithBackup(Table table, Path directory) {
+    String backup = directory.resolve("backup").toString();
+    table.createTag("nightly", table.describeTable().toPosition());
+    cluster.runCommand("backup", "create", table.getName(), "nightly", backup);
+    table.dropTable();
+    cluster.runCommand("backup", "restore", backup);
   }
 
   /** A connector that keeps its slot streams from its stored offset after a new snapshot. */

@@ -36,6 +36,7 @@ final class ChangeWriter {
   private final BufferAllocator allocator;
   private final SourceRegistry sources;
   private final ImportPosition startPosition;
+  private final long tableHash;
   private final long startSnapshotId;
   private final long openedSnapshotId;
   private final List<Entry> entries = new ArrayList<>();
@@ -56,6 +57,7 @@ final class ChangeWriter {
     String source = names.size() > 1 ? String.join(",", names) : sourceTable;
     String writerId = "debezium-" + UUID.nameUUIDFromBytes(source.getBytes(UTF_8));
     WriterDescription last = table.describeWriter(writerId);
+    tableHash = TargetTable.hashValues(List.of(table.getTableId()));
     startSnapshotId = last.snapshotId();
     openedSnapshotId = table.describeTable().snapshotId();
     startPosition =
@@ -69,11 +71,24 @@ final class ChangeWriter {
     return startPosition;
   }
 
+  long getTableHash() {
+    return tableHash;
+  }
+
+  /** Returns whether the start position is known to have been committed to this table. */
+  boolean isOwnPosition() {
+    return startPosition.tableHash() == tableHash;
+  }
+
   /**
    * Returns whether a restore or another writer can have changed rows since the start position's
    * commit.
    */
   boolean hasForeignChanges() {
+    if (startPosition.tableHash() != 0 && !isOwnPosition()) {
+      // A restored backup lacks the changelog of the original table.
+      return true;
+    }
     if (startSnapshotId == 0 || startSnapshotId >= openedSnapshotId) {
       return false;
     }

@@ -96,7 +96,10 @@ public final class EventApplier {
     decoder = new ChangeDecoder(table, options);
     target = new TargetTable(table, parser, allocator, commits);
     writer = new ChangeWriter(table, target, sourceTable, options, allocator, commits);
-    ImportPosition start = writer.getStartPosition();
+    ImportPosition start =
+        options.reappliesEvents()
+            ? writer.getStartPosition().discardReplayState()
+            : writer.getStartPosition();
     order = new EventOrder(start, options.reappliesEvents());
     replays = new ReplayTracker(order, start.resolveHistory(), options.reappliesEvents());
     unmatchedHalves = new UnmatchedHalves(decoder, start.resolveHistory());
@@ -104,9 +107,7 @@ public final class EventApplier {
     unconfirmedValues = new UnconfirmedValues(decoder);
     unavailableValues =
         new UnavailableValues(decoder, unconfirmedValues, options.ambiguousNullAction());
-    duplicateKeys =
-        new DuplicateKeys(
-            target, decoder, options.reappliesEvents() ? List.of() : start.displacedRows());
+    duplicateKeys = new DuplicateKeys(target, decoder, start.displacedRows());
     repeatedDuplicateKeys = new DuplicateKeys(target, decoder, List.of());
     ambiguousColumnMask = start.ambiguousColumnMask();
     lackedDeletedRow = start.lackedDeletedRow();
@@ -290,6 +291,7 @@ public final class EventApplier {
 
   private ImportPosition buildPosition() {
     return order.buildPosition(
+        writer.getTableHash(),
         ambiguousColumnMask,
         lackedDeletedRow,
         duplicateKeys.encodeRows(),

@@ -26,7 +26,7 @@ final class EventOrder {
     databaseHash = start.databaseHash();
     progress = start.progress();
     readTimeMillis = start.readTimeMillis();
-    barrier = reappliesEvents ? null : start.barrier();
+    barrier = start.barrier();
   }
 
   LogProgress getProgress() {
@@ -145,6 +145,7 @@ final class EventOrder {
   }
 
   ImportPosition buildPosition(
+      long tableHash,
       long ambiguousColumnMask,
       boolean lackedDeletedRow,
       @Nullable List<Long> displacedRows,
@@ -152,6 +153,7 @@ final class EventOrder {
       ImportPosition.History history) {
     return new ImportPosition(
         ImportPosition.VERSION,
+        tableHash,
         databaseHash,
         progress,
         readTimeMillis,

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The state that an import commits with its rows, and from which the next one continues. Its JSON
  * is stored; see docs/formats/debezium-position.md.
  *
+ * @param tableHash of the id of the table that the position was committed to, or 0 before version
+ *     4. A backup carries the position into another table
  * @param databaseHash of the database whose log {@code progress} refers to, or 0
  * @param readTimeMillis the time of the last row of a snapshot
  * @param ambiguousColumnMask of the last delete; see {@link UnavailableValues#checkNewRow}
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ImportPosition(
     int version,
+    long tableHash,
     int databaseHash,
     LogProgress progress,
     long readTimeMillis,
@@ -29,9 +32,10 @@ record ImportPosition(
     @Nullable ReplayBarrier barrier,
     SnapshotTracker.@Nullable State snapshot,
     @Nullable History history) {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final ImportPosition START =
-      new ImportPosition(VERSION, 0, LogProgress.START, 0, 0, false, List.of(), null, null, null);
+      new ImportPosition(
+          VERSION, 0, 0, LogProgress.START, 0, 0, false, List.of(), null, null, null);
 
   /**
    * The events that a replay must skip, since the later ones would not undo their effect.
@@ -57,13 +61,38 @@ record ImportPosition(
     return history != null ? history : new History(0, false, false, 0, 0, 0, false, maxOffset);
   }
 
+  /** Returns the position from which {@code --reapply-events} continues. */
+  ImportPosition discardReplayState() {
+    History stored = resolveHistory();
+    return new ImportPosition(
+        version,
+        tableHash,
+        databaseHash,
+        progress,
+        readTimeMillis,
+        ambiguousColumnMask,
+        lackedDeletedRow,
+        List.of(),
+        null,
+        null,
+        new History(
+            stored.lastEventHash(),
+            false,
+            stored.hasLateEvents(),
+            stored.deleteMask(),
+            stored.insertMask(),
+            0,
+            stored.hasChangeAfterReads(),
+            stored.maxOffset()));
+  }
+
   /** Reads every version. Throws INVALID_ARGUMENT. */
   static ImportPosition parsePosition(String text) {
     String cause = "its version is not between 1 and " + VERSION;
     try {
       JsonNode json = JsonLinesSource.MAPPER.readTree(text);
       int version = json.path("version").asInt();
-      if (version == VERSION) {
+      if (version == 3 || version == VERSION) {
         return JsonLinesSource.MAPPER.treeToValue(json, ImportPosition.class);
       }
       if (version == 1 || version == 2) {
@@ -93,6 +122,7 @@ record ImportPosition(
     // These versions did not record the deleted row's columns, and moved values between keys.
     return new ImportPosition(
         VERSION,
+        0,
         event.path("database").asText().hashCode(),
         progress,
         0,

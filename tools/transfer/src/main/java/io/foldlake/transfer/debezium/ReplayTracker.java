@@ -69,8 +69,8 @@ final class ReplayTracker {
     maxOffset = start.maxOffset();
     hashes = new EventHashes(this::getCurrentHorizon);
     lastEventHash = start.lastEventHash();
-    rowHashDifference = reappliesEvents ? 0 : start.rowHashDifference();
-    hasRemovedRows = start.hasRemovedRows() && !reappliesEvents;
+    rowHashDifference = start.rowHashDifference();
+    hasRemovedRows = start.hasRemovedRows();
     isBehind = isInReplay();
     hasChangeAfterReads = start.hasChangeAfterReads();
     maxTimeMillis = order.getProgress().maxTimeMillis();

@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Table;
@@ -24,10 +25,12 @@ final class SnapshotTracker {
      * Rows have arrived, but not the first one. The threads of a parallel snapshot can overtake it.
      */
     NO_FIRST_ROW,
-    /** Only the first row has arrived, which has no second marker if it is also the last. */
-    FIRST_ROW,
+    @JsonAlias("FIRST_ROW")
     STARTED,
-    /** The last row has arrived. */
+    /**
+     * The last row has arrived after the first. The only row of a table has one of the two markers,
+     * so it cannot be told from a part of a longer snapshot.
+     */
     COMPLETE,
     /** No key remains to be deleted. */
     FINISHED
@@ -36,16 +39,23 @@ final class SnapshotTracker {
   /**
    * @param id see {@link DebeziumEvent#hashLogPosition}
    * @param baseSnapshotId the table's snapshot before the first row
+   * @param isPartial whether the changelog after {@code baseSnapshotId} can lack rows of the
+   *     snapshot, or have rows of another writer, whatever the stage
    * @param barrier the events before the snapshot. Their replay would write keys that it lacks
    */
   @JsonIgnoreProperties("canBePartial")
-  record State(int id, Stage stage, long baseSnapshotId, @Nullable LogProgress barrier) {
+  record State(
+      int id, Stage stage, long baseSnapshotId, boolean isPartial, @Nullable LogProgress barrier) {
     static State createFinished(int id) {
-      return new State(id, Stage.FINISHED, 0, null);
+      return new State(id, Stage.FINISHED, 0, false, null);
     }
 
     State withStage(Stage newStage) {
-      return new State(id, newStage, baseSnapshotId, barrier);
+      return new State(id, newStage, baseSnapshotId, isPartial, barrier);
+    }
+
+    State markPartial(long newBaseSnapshotId) {
+      return new State(id, stage, newBaseSnapshotId, true, barrier);
     }
   }
 
@@ -70,10 +80,12 @@ final class SnapshotTracker {
     this.options = options;
     this.order = order;
     this.writer = writer;
-    this.state =
-        options.reappliesEvents() || options.missingKeyAction() == MissingKeyAction.KEEP
-            ? null
-            : state;
+    this.state = options.missingKeyAction() == MissingKeyAction.KEEP ? null : state;
+    if (this.state != null
+        && isUnfinished()
+        && (!writer.isOwnPosition() || writer.hasForeignChanges())) {
+      this.state = this.state.markPartial(table.describeTable().snapshotId());
+    }
   }
 
   @Nullable State getState() {
@@ -96,9 +108,6 @@ final class SnapshotTracker {
     if (event.isFullSnapshotRead()) {
       // A new snapshot supersedes one that an earlier import could not finish.
       return hasAppliedLastRow && !continuesSnapshot(event);
-    }
-    if (state.stage() == Stage.FIRST_ROW && delivery != Delivery.REPEATED) {
-      state = state.withStage(Stage.COMPLETE);
     }
     return state.stage() == Stage.COMPLETE
         || delivery.isFirstDelivery()
@@ -129,7 +138,8 @@ final class SnapshotTracker {
     } else if (event.isFullSnapshotRead() && isNewSnapshot(event, delivery)) {
       state = beginSnapshot(event);
       hasAppliedFirstRow = true;
-      hasAppliedLastRow = state.stage() == Stage.COMPLETE;
+      hasAppliedLastRow = false;
+      advanceStage(state, event);
     } else if (delivery == Delivery.UNORDERED
         && state != null
         && state.stage() != Stage.NO_FIRST_ROW) {
@@ -152,9 +162,11 @@ final class SnapshotTracker {
     if (read.isLastReadOfTable() && current.stage() != Stage.NO_FIRST_ROW) {
       state = current.withStage(Stage.COMPLETE);
       hasAppliedLastRow = true;
-    } else if (read.isFirstSnapshotRead() || current.stage() == Stage.FIRST_ROW) {
-      boolean startsAgain = read.isFirstSnapshotRead() && current.stage() != Stage.NO_FIRST_ROW;
-      state = current.withStage(startsAgain ? Stage.FIRST_ROW : Stage.STARTED);
+    } else if (read.isLastReadOfTable() && options.sourceTables().size() > 1) {
+      // The first row of the next source table must not count for this one.
+      state = current.markPartial(current.baseSnapshotId());
+    } else if (read.isFirstSnapshotRead()) {
+      state = current.withStage(Stage.STARTED);
       hasAppliedLastRow = false;
     }
   }
@@ -171,12 +183,7 @@ final class SnapshotTracker {
     if (description.rowCount() == 0 || (isAddedSource && options.missingKeyAction() == null)) {
       return State.createFinished(id);
     }
-    // A last row alone is the snapshot of a table with one row, or the end of a longer one.
-    Stage stage =
-        read.isLastReadOfTable()
-            ? Stage.COMPLETE
-            : read.isFirstSnapshotRead() ? Stage.FIRST_ROW : Stage.NO_FIRST_ROW;
-    return new State(id, stage, description.snapshotId(), order.getProgress());
+    return new State(id, Stage.NO_FIRST_ROW, description.snapshotId(), false, order.getProgress());
   }
 
   /**
@@ -186,7 +193,10 @@ final class SnapshotTracker {
   boolean finishSnapshot(DebeziumEvent event) {
     State snapshot = Objects.requireNonNull(state);
     writer.awaitChanges();
-    boolean deletesKeys = isComplete() && options.missingKeyAction() == MissingKeyAction.DELETE;
+    boolean deletesKeys =
+        isComplete()
+            && !snapshot.isPartial()
+            && options.missingKeyAction() == MissingKeyAction.DELETE;
     long deletedCount;
     try {
       deletedCount =
@@ -196,7 +206,7 @@ final class SnapshotTracker {
               keys -> {
                 if (!deletesKeys) {
                   throw createMissingKeyError(
-                      event, ArrowValues.formatValue(ArrowValues.readRow(keys, 0)));
+                      snapshot, event, ArrowValues.formatValue(ArrowValues.readRow(keys, 0)));
                 }
               });
     } catch (FoldlakeException e) {
@@ -219,7 +229,14 @@ final class SnapshotTracker {
     return deletesKeys && canHaveDeletedKeys;
   }
 
-  private FoldlakeException createMissingKeyError(DebeziumEvent event, String key) {
+  private FoldlakeException createMissingKeyError(State snapshot, DebeziumEvent event, String key) {
+    if (snapshot.isPartial()) {
+      return FoldlakeException.invalidArgument(
+          "line=%d ends a snapshot that can lack key=%.100s: its earlier rows are not known, as after a"
+              + " restore, an edit or an upgrade; import the whole snapshot again with --reapply-events, or"
+              + " repeat from that line with --missing-keys keep",
+          event.lineNumber(), key);
+    }
     return FoldlakeException.invalidArgument(
         "line=%d ends a snapshot that lacks key=%.100s; %s",
         event.lineNumber(),
@@ -228,6 +245,7 @@ final class SnapshotTracker {
             ? "repeat from that line with --missing-keys delete if the snapshot has no filter, is read from"
                 + " one partition and is of the table's only source, and otherwise with --missing-keys keep"
             : "its first or last row is absent or out of order, so import a whole snapshot from one"
-                + " partition, or repeat from that line with --missing-keys keep");
+                + " partition, or repeat from that line with --missing-keys keep; if the source table has"
+                + " only one row, also delete the other keys");
   }
 }

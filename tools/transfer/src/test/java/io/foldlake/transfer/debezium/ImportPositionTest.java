@@ -16,6 +16,7 @@ class ImportPositionTest {
     ImportPosition position =
         new ImportPosition(
             ImportPosition.VERSION,
+            Long.MIN_VALUE,
             Integer.MIN_VALUE,
             progress,
             timeMillis,
@@ -24,7 +25,11 @@ class ImportPositionTest {
             Collections.nCopies(2 * DuplicateKeys.MAX_ENCODED_ROW_COUNT, Long.MIN_VALUE),
             new ReplayBarrier(progress, false),
             new SnapshotTracker.State(
-                Integer.MIN_VALUE, SnapshotTracker.Stage.NO_FIRST_ROW, Long.MAX_VALUE, progress),
+                Integer.MIN_VALUE,
+                SnapshotTracker.Stage.NO_FIRST_ROW,
+                Long.MAX_VALUE,
+                false,
+                progress),
             new ImportPosition.History(
                 Long.MIN_VALUE,
                 false,
