@@ -1,12 +1,17 @@
 """`foldlake import` and `export`, checked against files and tables that pyarrow writes and reads."""
 
 import datetime
+import re
+import signal
+import subprocess
 import sys
+import time
 from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from conftest import PROJECT_ROOT
 
 
 def read_rows(table):
@@ -132,3 +137,24 @@ def test_does_not_advise_repeating_a_failed_import_into_a_sum(client, run_comman
 
     assert f"The first {table.get_row(1)['total']} rows" in message
     assert "The table sums its rows, so import only the remaining ones." in message
+
+
+def test_names_exactly_the_committed_rows_after_an_interruption(client, cluster, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("id,total\n" + "1,1\n" * 10_000_000)
+    options = {"merge_rule": "aggregation", "aggregate.total": "sum"}
+    endpoint = cluster.get_node(0)["endpoint"]
+    for index in range(3):
+        table = client.create_table(f"interrupted_{index}", {"id": [0], "total": [0]}, "id", options=options)
+        command = [PROJECT_ROOT / "bin/foldlake", "import", table.name, path, "--endpoint", endpoint]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            while table.get_row(1) is None and process.poll() is None:
+                time.sleep(0.01)
+            process.send_signal(signal.SIGTERM)
+            message = process.communicate()[1]
+
+        # The import can finish before the signal arrives.
+        match = re.search(r"The first (\d+) rows, through line \d+, are committed. No later row is.", message)
+        assert match or message == ""
+        assert "Exception" not in message
+        assert table.get_row(1)["total"] == (int(match[1]) if match else 10_000_000)

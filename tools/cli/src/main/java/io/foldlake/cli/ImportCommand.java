@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -36,6 +37,9 @@ import picocli.CommandLine.Parameters;
     },
     preprocessor = ImportCommand.DebeziumFormat.class)
 final class ImportCommand extends ClientCommand {
+  /** How long an interrupted import waits for the outcomes of its commits in flight. */
+  private static final int COMMIT_TIMEOUT_SECONDS = 60;
+
   /** How long an interrupted import waits for the drop of the empty table that it created. */
   private static final int DROP_TIMEOUT_SECONDS = 5;
 
@@ -220,6 +224,9 @@ final class ImportCommand extends ClientCommand {
     FileImport.Result result;
     try (progress) {
       result = fileImport.runImport();
+    } catch (CancellationException _) {
+      // The hook has stopped the import, and reports its outcome.
+      return 1;
     }
     Runtime.getRuntime().removeShutdownHook(outcomeReport);
     fileImport.getNotes().forEach(System.err::println);
@@ -237,6 +244,11 @@ final class ImportCommand extends ClientCommand {
   }
 
   private static void reportOutcome(FileImport fileImport) {
+    CompletableFuture<?> commitsInFlight = fileImport.stopImport();
+    if (!commitsInFlight.isDone()) {
+      System.err.println("Waiting for the outcome of the commits in flight");
+    }
+    commitsInFlight.completeOnTimeout(null, COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     CompletableFuture.runAsync(fileImport::dropUnusedTable)
         .completeOnTimeout(null, DROP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .handle((_, _) -> true)

@@ -61,6 +61,7 @@ public final class FileImport {
   private volatile @Nullable ImportCommits commits;
   private volatile @Nullable Table createdTable;
   private volatile boolean isTableDropped;
+  private volatile boolean isStopped;
   private List<String> notes = List.of();
 
   /**
@@ -96,6 +97,16 @@ public final class FileImport {
       dropUnusedTable();
       throw e;
     }
+  }
+
+  /**
+   * Prevents further commits, for which {@link #runImport} throws CancellationException. The
+   * returned future completes when the commits in flight have an outcome. Thread-safe.
+   */
+  public CompletableFuture<?> stopImport() {
+    isStopped = true;
+    ImportCommits current = commits;
+    return current == null ? CompletableFuture.completedFuture(null) : current.stopCommits();
   }
 
   /**
@@ -198,6 +209,9 @@ public final class FileImport {
         new ImportCommits(
             table.openWriter(), options.format() == FileFormat.PARQUET ? "row" : "line", advice);
     commits = started;
+    if (isStopped) {
+      var _ = started.stopCommits();
+    }
     try {
       importRows.accept(started);
     } finally {

@@ -5,6 +5,7 @@ import io.foldlake.client.TableWriter;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -30,6 +31,7 @@ public final class ImportCommits {
   private long submittedEnd;
   private volatile long unfinishedEnd;
   private @Nullable String sourcePosition;
+  private boolean isStopped;
 
   /** A batch that ends at line or row {@code end} of the file. */
   private record Commit(int rowCount, long end, CompletableFuture<CommitResult> result) {}
@@ -61,15 +63,47 @@ public final class ImportCommits {
   /** A null {@code position} keeps the writer's source position. */
   public void commitBatch(VectorSchemaRoot batch, long end, @Nullable String position) {
     sourcePosition = position != null ? position : sourcePosition;
-    commits.add(
-        new Commit(
-            batch.getRowCount(),
-            end,
-            sourcePosition == null
-                ? writer.commitRowsAsync(batch)
-                : writer.commitRowsAsync(batch, sourcePosition)));
+    Commit commit = recordCommit(batch.getRowCount(), end);
+    try {
+      var _ =
+          (sourcePosition == null
+                  ? writer.commitRowsAsync(batch)
+                  : writer.commitRowsAsync(batch, sourcePosition))
+              .whenComplete((result, error) -> {
+                if (error == null) {
+                  commit.result().complete(result);
+                } else {
+                  commit.result().completeExceptionally(error);
+                }
+              });
+    } catch (RuntimeException | Error e) {
+      commits.remove(commit);
+      commit.result().completeExceptionally(e);
+      throw e;
+    }
     submittedEnd = end;
     checkCommits();
+  }
+
+  /** Records a commit before it is sent, so that {@link #describeOutcome} cannot miss it. */
+  private synchronized Commit recordCommit(int batchRowCount, long end) {
+    if (isStopped) {
+      throw new CancellationException("The import was interrupted");
+    }
+    Commit commit = new Commit(batchRowCount, end, new CompletableFuture<>());
+    commits.add(commit);
+    return commit;
+  }
+
+  /**
+   * Makes every later commit throw CancellationException. The returned future completes when the
+   * earlier ones have an outcome. Thread-safe.
+   */
+  public synchronized CompletableFuture<?> stopCommits() {
+    isStopped = true;
+    return CompletableFuture.allOf(
+            commits.stream().map(Commit::result).toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> true);
   }
 
   /**
@@ -98,6 +132,8 @@ public final class ImportCommits {
 
   public void awaitCommits() {
     writer.awaitCommits();
+    // The callbacks that complete the recorded commits can run after the writer has returned.
+    commits.forEach(commit -> commit.result().handle((_, _) -> true).join());
     countCommits();
   }
 
@@ -117,7 +153,7 @@ public final class ImportCommits {
     try {
       writer.close();
     } finally {
-      commits.forEach(commit -> commit.result().handle((_, _) -> true).join());
+      stopCommits().join();
       countCommits();
     }
   }
