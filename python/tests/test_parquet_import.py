@@ -214,3 +214,65 @@ def test_refuses_a_decimal_whose_physical_type_is_too_narrow(import_file, tmp_pa
     errors, _ = import_file()
 
     assert "column=charge has a logical type that is not valid for physical_type=INT32" in errors
+
+
+LEGACY_ENTRIES = {"version": "3.5.1", "legacyDateTime": "", "legacyINT96": ""}
+DAY_MICROS = 86_400_000_000
+
+
+def write_spark_file(directory, values, entries, is_int96=False):
+    rows = pa.table({"id": range(len(values)), "value": values})
+    options = {"store_schema": False, "use_deprecated_int96_timestamps": is_int96}
+    with pyarrow.parquet.ParquetWriter(directory / "rows.parquet", rows.schema, **options) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata({f"org.apache.spark.{name}": value for name, value in entries.items()})
+
+
+def compute_julian_epoch_day(year, month, day):
+    """Return the days from 1970-01-01 to a date of the Julian calendar, by its Julian day number."""
+    years, months = divmod(12 * (year + 4800) + month - 3, 12)
+    return day + (153 * months + 2) // 5 + 365 * years + years // 4 - 32_083 - 2_440_588
+
+
+@pytest.mark.parametrize("entries", [{"version": "2.4.8"}, LEGACY_ENTRIES, {"version": "3.5.1"}])
+def test_converts_dates_only_from_the_legacy_calendar(import_file, tmp_path, entries):
+    dates = [datetime.date(1, 1, 1), datetime.date(1001, 3, 1), datetime.date(1582, 10, 4)]
+    is_legacy = entries != {"version": "3.5.1"}
+    days = [compute_julian_epoch_day(*date.timetuple()[:3]) if is_legacy else date for date in dates]
+    later_dates = [datetime.date(1582, 10, 15), datetime.date(2026, 1, 1)]
+    values = pa.array([days, pa.array(later_dates).cast("int32").to_pylist()], pa.list_(pa.date32()))
+    write_spark_file(tmp_path, values, entries)
+
+    assert import_file()[1]["value"].to_pylist() == [dates, later_dates]
+
+
+@pytest.mark.parametrize("is_int96", [False, True])
+@pytest.mark.parametrize(
+    ("zone", "standard_offset", "mean_time_offset"), [("UTC", 0, 0), ("America/Los_Angeles", -28_800, -28_378)]
+)
+def test_converts_timestamps_from_the_legacy_calendar(
+    import_file, tmp_path, is_int96, zone, standard_offset, mean_time_offset
+):
+    micros = compute_julian_epoch_day(1001, 1, 1) * DAY_MICROS - standard_offset * 1_000_000 + 7
+    values = pa.array([micros, 7], pa.timestamp("us", "UTC"))
+    write_spark_file(tmp_path, values, {**LEGACY_ENTRIES, "timeZone": zone}, is_int96)
+
+    assert import_file()[1]["value"].cast(pa.timestamp("us")).to_pylist() == [
+        datetime.datetime(1001, 1, 1, microsecond=7) - datetime.timedelta(seconds=mean_time_offset),
+        datetime.datetime(1970, 1, 1, microsecond=7),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("values", "reason"),
+    [
+        (pa.array([0, compute_julian_epoch_day(1000, 2, 29)], pa.date32()), "only a Julian date"),
+        (pa.array([0, -30_000 * DAY_MICROS], pa.timestamp("us", "UTC")), "the writer's time zone"),
+    ],
+)
+def test_refuses_a_legacy_value_that_the_file_does_not_determine(import_file, tmp_path, values, reason):
+    write_spark_file(tmp_path, values, {"version": "2.4.8"})
+
+    errors, _ = import_file()
+
+    assert "row=2 column=value is in the legacy calendar" in errors and reason in errors

@@ -87,6 +87,7 @@ abstract class DebeziumEventTest extends RunningClusterTest {
             null,
             null,
             null,
+            null,
             Map.of(),
             null,
             debezium);

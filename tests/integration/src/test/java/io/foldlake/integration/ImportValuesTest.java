@@ -73,7 +73,7 @@ class ImportValuesTest extends RunningClusterTest {
     FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
     var options =
         new ImportOptions(
-            file, format, UTF_8, List.of("id"), null, null, null, null, Map.of(), null, debezium);
+            file, format, UTF_8, List.of("id"), null, null, null, null, null, Map.of(), null, debezium);
     return new FileImport(client, table, options, (_, _) -> {}).runImport();
   }
 
@@ -438,6 +438,44 @@ class ImportValuesTest extends RunningClusterTest {
         .contains("lines=[1, 2]", "--delimiter", "No row was committed");
     cluster.runCommand("import", "depots", file, "--primary-key=id", "--delimiter=semicolon");
     assertThat(readColumn("depots", "id")).containsExactly("D1");
+  }
+
+  @Test
+  void readsQuotesAsTheOptionStates() throws IOException {
+    String content = "id\ttitle\n1\t\"Harbour\n2\t\uD83D\uDC00\n3\tExtended 12\"\n";
+    String file = Files.writeString(directory.resolve("titles.tsv"), content).toString();
+    assertThat(cluster.tryCommand("import", "titles", file, "--primary-key=id").errorOutput())
+        .contains("line=2", "--quote double or none", "No row was committed");
+    cluster.runCommand("import", "unquoted", file, "--primary-key=id", "--quote=none");
+    cluster.runCommand("import", "enclosed", file, "--primary-key=id", "--quote=double");
+    assertThat(readColumn("unquoted", "title")).containsExactly("\"Harbour", "\uD83D\uDC00", "Extended 12\"");
+    assertThat(readColumn("enclosed", "title")).containsExactly("Harbour\n2\t\uD83D\uDC00\n3\tExtended 12");
+  }
+
+  @Test
+  void importsAnExportWhoseLinesAllHaveTheFieldsOfTheHeader() throws IOException {
+    importLines("two_lines", null, "'id',value", "1,'a", "2,b'");
+    Path file = directory.resolve("two_lines.csv");
+    try (TableScanner scanner = client.openTable("two_lines").openScanner(ScanRequest.ALL_ROWS)) {
+      new FileExport(scanner, 1, (_, _) -> {}).runExport(file, FileFormat.CSV);
+    }
+    importFile("two_lines_copy", file, null);
+    assertThat(readColumn("two_lines_copy", "value")).containsExactly("a\n2,b");
+  }
+
+  @Test
+  void decodesAnUnsignedBigintThatWasSentAsNegative() throws IOException {
+    String event =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'id','type':'int64'},{'field':'value',"
+            + "'type':'int64','parameters':{'__debezium.source.column.type':'BIGINT UNSIGNED'}}]}]},"
+            + "'payload':{'op':'c','after':{'id':%d,'value':%d}}}";
+    importLines("unsigned", ALL_EVENTS, event.formatted(-1, -1), event.formatted(1, Long.MIN_VALUE), event.formatted(2, 7));
+    assertThat(readColumn("unsigned", "id")).containsExactly("-1", "1", "2");
+    assertThat(readColumn("unsigned", "value")).containsExactly("18446744073709551615", "9223372036854775808", "7");
+
+    createTable("signed", new ArrowType.Int(64, true));
+    assertThatThrownBy(() -> importLines("signed", ALL_EVENTS, event.formatted(1, -1)))
+        .hasMessageContainingAll("line=1 column=value value='18446744073709551615'", "out of range");
   }
 
   @Test

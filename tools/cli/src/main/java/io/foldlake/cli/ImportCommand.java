@@ -110,6 +110,12 @@ final class ImportCommand extends ClientCommand {
   ImportOptions.@Nullable Delimiter delimiter;
 
   @Option(
+      names = "--quote",
+      paramLabel = "STYLE",
+      description = "double, or none for CSV whose quotes are text. Default: double, unless the file fits both.")
+  ImportOptions.@Nullable Quote quote;
+
+  @Option(
       names = "--source-table",
       split = ",",
       paramLabel = "TABLE",
@@ -213,6 +219,7 @@ final class ImportCommand extends ClientCommand {
             decimalMark,
             leadingApostrophe,
             delimiter,
+            quote,
             tableOptions,
             bucketCount,
             isDebezium ? debezium : null);

@@ -101,6 +101,7 @@ public final class FileExport {
         CsvExportFormat.findEscapedFields(CsvExportFormat.formatHeader(header, true), header)
             == CsvExportFormat.EscapedFields.UNQUOTED;
     boolean omitsLineEnding = false;
+    boolean hasLineBreaks = false;
     try (CsvWriter csv = CsvExportFormat.createWriter(Files.newBufferedWriter(file))) {
       csv.writeRecord(header);
       @Nullable String[] values = new String[scanner.getSchema().getFields().size()];
@@ -110,6 +111,7 @@ public final class FileExport {
             Object value = readValue(batch.getVector(column), row);
             String text = value == null ? null : ArrowValues.formatValue(value);
             values[column] = text == null ? null : CsvText.escapeValue(value, text);
+            hasLineBreaks = hasLineBreaks || (text != null && CsvExportFormat.hasLineBreak(text));
             if (text != null && !text.equals(values[column])) {
               hasEscapes = true;
               omitsLineEnding |= isHeaderAmbiguous && CsvExportFormat.needsQuotes("'" + text);
@@ -119,7 +121,7 @@ public final class FileExport {
         }
       }
     }
-    if (hasEscapes) {
+    if (hasEscapes || hasLineBreaks) {
       markHeader(file, header);
     }
     // An empty last line is a null, which needs its line ending.

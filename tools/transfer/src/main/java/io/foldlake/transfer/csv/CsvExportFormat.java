@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The quoting of exported CSV. An export that has {@link SpreadsheetText} escapes marks itself by
+ * The quoting of exported CSV. An export that has {@link SpreadsheetText} escapes, or a value of several lines, marks itself by
  * quoting exactly one column name that needs no quotes, which changes nothing for a CSV parser.
  */
 public final class CsvExportFormat {
@@ -86,6 +86,15 @@ public final class CsvExportFormat {
       return EscapedFields.NONE;
     }
     return line.equals(formatLine(names, _ -> true)) ? EscapedFields.UNQUOTED : EscapedFields.ALL;
+  }
+
+  public static boolean hasLineBreak(CharSequence value) {
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) == '\n' || value.charAt(index) == '\r') {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static boolean needsQuotes(String value) throws IOException {

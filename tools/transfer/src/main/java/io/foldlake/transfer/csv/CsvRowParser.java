@@ -1,5 +1,7 @@
 package io.foldlake.transfer.csv;
 
+import io.foldlake.transfer.options.ImportOptions.Quote;
+import java.nio.CharBuffer;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -18,6 +20,7 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
   private final long firstLineNumber;
   private final boolean isPadded;
   private final Unescaper unescaper;
+  private final @Nullable QuoteAmbiguity ambiguity;
   private long lineNumber;
 
   /** Returns the value of a field that starts with an apostrophe. */
@@ -31,11 +34,12 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
 
     MalformedRowException(long lineNumber, @Nullable String reason) {
       super(
-          ErrorCode.INVALID_ARGUMENT, "line=%d is not valid CSV: %s".formatted(lineNumber, reason));
+          ErrorCode.INVALID_ARGUMENT, "line=%d is not valid CSV: %s; if the file's quotes are text, give --quote none".formatted(lineNumber, reason));
     }
   }
 
-  private CsvRowParser(long firstLineNumber, boolean isPadded, Unescaper unescaper) {
+  private CsvRowParser(long firstLineNumber, boolean isPadded, Unescaper unescaper, @Nullable QuoteAmbiguity ambiguity) {
+    this.ambiguity = ambiguity;
     this.unescaper = unescaper;
     this.firstLineNumber = firstLineNumber;
     this.isPadded = isPadded;
@@ -46,15 +50,17 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
    * Returns the rows, blank ones included.
    *
    * @param isPadded whether spaces around a field are layout, and not part of its value
+   * @param ambiguity checks each quoted field, unless it is null
    */
   static List<TextRecord> parseRows(
-      CsvSplitter.Text text, char delimiter, boolean isPadded, Unescaper unescaper) {
-    var parser = new CsvRowParser(text.lineNumber(), isPadded, unescaper);
+      CsvSplitter.Text text, char delimiter, Quote quote, boolean isPadded, Unescaper unescaper, @Nullable QuoteAmbiguity ambiguity) {
+    var parser = new CsvRowParser(text.lineNumber(), isPadded, unescaper, ambiguity);
     List<TextRecord> records = new ArrayList<>();
     try {
       for (TextRecord record :
           CsvReader.builder()
               .fieldSeparator(delimiter)
+              .quoteCharacter(quote.character)
               .allowExtraFields(true)
               .allowMissingFields(true)
               .trimWhitespacesAroundQuotes(isPadded)
@@ -85,6 +91,9 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
   @Override
   protected void handleField(
       int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
+    if (isQuoted && ambiguity != null && !UnclosedQuoteGuard.isUnclosedField(buffer, offset, length)) {
+      ambiguity.checkField(fieldIndex, CharBuffer.wrap(buffer, offset, length), lineNumber);
+    }
     int start = offset;
     int end = offset + length;
     while (isPadded && !isQuoted && start < end && buffer[start] == ' ') {

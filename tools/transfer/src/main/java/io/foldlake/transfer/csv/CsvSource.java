@@ -1,5 +1,13 @@
 package io.foldlake.transfer.csv;
 
+import io.foldlake.transfer.options.ImportOptions.Quote;
+import io.foldlake.transfer.csv.QuoteAmbiguity.UnquotedReading;
+import io.foldlake.transfer.value.ValueParser;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.FoldlakeException;
@@ -28,9 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvSource implements TextSource {
   private static final int MAX_HEADER_ROW_COUNT = 20;
+  private static final Pattern INTEGER = Pattern.compile("-?\\d++");
 
   private final TextFile file;
   private final char delimiter;
+  private final Quote quote;
   private final CsvSplitter splitter;
   private final @Nullable LeadingApostrophe leadingApostrophe;
   private List<String> columnNames = List.of();
@@ -41,12 +51,18 @@ public final class CsvSource implements TextSource {
   private int fieldCount;
   private boolean isPadded;
   private EscapedFields escapedFields = EscapedFields.NONE;
+  private @Nullable QuoteAmbiguity ambiguity;
 
   private CsvSource(ImportOptions options, char delimiter) throws IOException {
+    this(options, delimiter, Objects.requireNonNullElse(options.quote(), Quote.DOUBLE));
+  }
+
+  private CsvSource(ImportOptions options, char delimiter, Quote quote) throws IOException {
+    this.quote = quote;
     this.delimiter = delimiter;
     leadingApostrophe = options.leadingApostrophe();
     file = new TextFile(options);
-    splitter = new CsvSplitter(file, delimiter);
+    splitter = new CsvSplitter(file, delimiter, quote);
   }
 
   public static CsvSource openSource(ImportOptions options, List<String> keyNames)
@@ -88,6 +104,10 @@ public final class CsvSource implements TextSource {
       if (best.escapedFields == EscapedFields.UNQUOTED
           && !CsvExportFormat.hasSuffix(options.file(), "\n")) {
         best.escapedFields = EscapedFields.ALL;
+      }
+      if (options.quote() == null && !best.hasQuotedName()) {
+        CsvSource quoted = best;
+        best.ambiguity = new QuoteAmbiguity(best.delimiter, () -> quoted.readUnquoted(options, keyNames));
       }
       sources.remove(best);
       return best;
@@ -132,6 +152,50 @@ public final class CsvSource implements TextSource {
         first.headerLineNumber, second.headerLineNumber);
   }
 
+  private List<TextRecord> parseRawRows(CsvSplitter.Text text, boolean dropsSpaces) {
+    return CsvRowParser.parseRows(text, delimiter, quote, dropsSpaces, (field, _, _) -> field, null);
+  }
+
+  /** A quoted column name shows that the file's writer quotes. */
+  private boolean hasQuotedName() {
+    return Pattern.compile("(^|[%c]) *\"".formatted(delimiter)).matcher(headerLine).find();
+  }
+
+  /**
+   * Reads the file again without quoting. Where quoting is usual, a key that is no integer among
+   * integers is the continuation of a value.
+   */
+  private UnquotedReading readUnquoted(ImportOptions options, List<String> keyNames) throws IOException {
+    BitSet unquotedFields = new BitSet();
+    Set<Boolean> keyKinds = new HashSet<>();
+    try (CsvSource source = new CsvSource(options, delimiter, Quote.NONE)) {
+      if (!source.readHeader(keyNames, row -> row.headerLineNumber == headerLineNumber)) {
+        return new UnquotedReading(false, unquotedFields);
+      }
+      for (CsvSplitter.Text text; (text = source.splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
+        for (TextRecord record : source.parseRawRows(text, isPadded)) {
+          if (isBlankRow(record)) {
+            continue;
+          }
+          if (QuoteAmbiguity.isQuotingUsual(delimiter) && keyFieldIndexes.length > 0) {
+            String key = record.getValue(keyFieldIndexes[0]);
+            keyKinds.add(key != null && INTEGER.matcher(key).matches());
+          }
+          if (keyKinds.size() > 1 || !hasHeaderFields(record)) {
+            return new UnquotedReading(false, unquotedFields);
+          }
+          for (int index : fieldIndexes) {
+            String value = unquotedFields.get(index) ? null : record.getValue(index);
+            if (value != null && !value.startsWith("\"") && !ValueParser.isNullText(value)) {
+              unquotedFields.set(index);
+            }
+          }
+        }
+      }
+    }
+    return new UnquotedReading(true, unquotedFields);
+  }
+
   /** Consumes the rows up to an invalid one. */
   private CsvHeaderCandidate validateRows() throws IOException {
     long validRowCount = 0;
@@ -139,8 +203,7 @@ public final class CsvSource implements TextSource {
     try {
       for (CsvSplitter.Text text;
           isValid && (text = splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
-        for (TextRecord record :
-            CsvRowParser.parseRows(text, delimiter, isPadded, (field, _, _) -> field)) {
+        for (TextRecord record : parseRawRows(text, isPadded)) {
           if (isValid && !isBlankRow(record)) {
             isValid = hasHeaderFields(record);
             validRowCount += isValid ? 1 : 0;
@@ -231,8 +294,7 @@ public final class CsvSource implements TextSource {
     for (CsvSplitter.Text text; (text = splitter.readRows(1, true)) != null; ) {
       String line = new String(text.characters());
       for (TextRecord record :
-          CsvRowParser.parseRows(
-              text, delimiter, line.contains(delimiter + " "), (field, _, _) -> field)) {
+          parseRawRows(text, line.contains(delimiter + " "))) {
         if (!record.getText().isBlank()) {
           headerLine = line;
           long paddedCount = countPaddedDelimiters(line);
@@ -265,7 +327,7 @@ public final class CsvSource implements TextSource {
     return text == null
         ? null
         : () ->
-            CsvRowParser.parseRows(text, delimiter, isPadded, this::unescapeField).stream()
+            CsvRowParser.parseRows(text, delimiter, quote, isPadded, this::unescapeField, ambiguity).stream()
                 .filter(record -> !isBlankRow(record))
                 .map(this::selectNamedFields)
                 .toList();

@@ -1,5 +1,6 @@
 package io.foldlake.transfer.csv;
 
+import io.foldlake.transfer.options.ImportOptions.Quote;
 import io.foldlake.transfer.text.TextFile;
 import io.foldlake.transfer.text.TextSource;
 import java.io.IOException;
@@ -17,6 +18,7 @@ final class CsvSplitter {
 
   private final TextFile file;
   private final char delimiter;
+  private final char quote;
   private char[] buffer = new char[2 * READ_CHARACTERS];
   private int length;
   private long lineNumber = 1;
@@ -25,7 +27,8 @@ final class CsvSplitter {
   /** Whole rows, the first of which starts at {@code lineNumber}. */
   record Text(char[] characters, long lineNumber) {}
 
-  CsvSplitter(TextFile file, char delimiter) {
+  CsvSplitter(TextFile file, char delimiter, Quote quote) {
+    this.quote = quote.character;
     this.file = file;
     this.delimiter = delimiter;
   }
@@ -53,7 +56,7 @@ final class CsvSplitter {
       }
       index = skipText(index);
       char character = buffer[index++];
-      if (character == '"') {
+      if (character == '"' && character == quote) {
         if (isQuoted) {
           isQuoted = false;
           closingQuoteIndex = index;

@@ -20,6 +20,10 @@ final class UnclosedQuoteGuard extends SequenceReader {
     return END_LINE.equals(record.getText());
   }
 
+  static boolean isUnclosedField(char[] buffer, int offset, int length) {
+    return length > 0 && buffer[offset + length - 1] == END_LINE.charAt(0);
+  }
+
   static boolean isInsideField(TextRecord record) {
     return record.getText().endsWith(END_LINE) && !isEndRecord(record);
   }

@@ -96,7 +96,7 @@ final class AmbiguousNulls {
     JsonNode schema = event.fields().get(field);
     return schema == null
         || (schema.path("type").asText().equals("double")
-            && !schema.at("/parameters/__debezium.source.column.type").asText().equals("FLOAT8")
+            && !DebeziumTypes.getSourceType(schema).equals("FLOAT8")
             && event.fields().values().stream()
                 .map(other -> other.path("name").asText())
                 .noneMatch(name ->

@@ -18,6 +18,7 @@ public final class DebeziumTypes {
   static final String TIME = "io.debezium.time.";
 
   private static final int MAX_DECIMAL_PRECISION = 38;
+  private static final int UINT64_PRECISION = 20;
 
   /** The connectors of databases whose timestamps can have more than six fractional digits. */
   private static final Set<String> NANOSECOND_CONNECTORS = Set.of("sqlserver", "oracle", "db2");
@@ -53,8 +54,20 @@ public final class DebeziumTypes {
           new ArrowType.Timestamp(chooseUnit(field, events), "UTC");
       case CONNECT + "Time", TIME + "Time", TIME + "MicroTime", TIME + "NanoTime" ->
           ArrowType.Utf8.INSTANCE;
-      default -> getPhysicalType(field.path("type").asText());
+      default -> isUnsignedLong(field) ? new ArrowType.Decimal(UINT64_PRECISION, 0, 128) : getPhysicalType(field.path("type").asText());
     };
+  }
+
+  /** Returns the column's type in the source, or "" unless the connector propagates it. */
+  static String getSourceType(JsonNode field) {
+    return field.path("parameters").path("__debezium.source.column.type").asText();
+  }
+
+  /** Under {@code bigint.unsigned.handling.mode=long}, a value from 2^63 is sent as negative. */
+  static boolean isUnsignedLong(JsonNode field) {
+    String sourceType = getSourceType(field);
+    return field.path("type").asText().equals("int64")
+        && (sourceType.startsWith("BIGINT UNSIGNED") || sourceType.equals("SERIAL"));
   }
 
   private static ArrowType getPhysicalType(String name) {

@@ -68,6 +68,9 @@ final class DebeziumValues {
     if (value.isTextual()) {
       return decodeText(value.asText(), field, typeName);
     }
+    if (value.isIntegralNumber() && value.canConvertToLong() && value.asLong() < 0 && field != null && DebeziumTypes.isUnsignedLong(field)) {
+      return Long.toUnsignedString(value.asLong());
+    }
     if (value.isIntegralNumber() && value.canConvertToLong() && !(type instanceof ArrowType.Int)) {
       return typeName == null
           ? times.decodeUntypedInteger(value.asLong())

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
  * @param leadingApostrophe how to read {@code '=1} in CSV; null to take it from an export's header
  * @param delimiter of CSV; null to take it from the header
+ * @param quote of CSV; null for double quotes, unless the file also has a reading without quoting
  * @param tableOptions of the table to create; else a subset of the table's
  * @param bucketCount of the table to create; else the table's. Null for the default, or for any
  * @param debezium set if the lines of a JSON Lines file or pipe are change events
@@ -28,6 +29,7 @@ public record ImportOptions(
     @Nullable DecimalMark decimalMark,
     @Nullable LeadingApostrophe leadingApostrophe,
     @Nullable Delimiter delimiter,
+    @Nullable Quote quote,
     Map<String, String> tableOptions,
     @Nullable Integer bucketCount,
     @Nullable DebeziumOptions debezium) {
@@ -55,6 +57,19 @@ public record ImportOptions(
     public final char character;
 
     Delimiter(char character) {
+      this.character = character;
+    }
+  }
+
+  /** The character that can enclose a CSV field. */
+  public enum Quote {
+    DOUBLE('"'),
+    /** No field of decoded text starts with a low surrogate. */
+    NONE(Character.MIN_LOW_SURROGATE);
+
+    public final char character;
+
+    Quote(char character) {
       this.character = character;
     }
   }

@@ -49,6 +49,7 @@ final class ParquetColumn {
   private final ColumnSchema column;
   private final ArrowType vectorType;
   private final Conversion conversion;
+  private final LegacyCalendar calendar;
 
   private enum Conversion {
     NONE,
@@ -64,7 +65,8 @@ final class ParquetColumn {
   }
 
   /** Throws INVALID_ARGUMENT. */
-  ParquetColumn(ColumnSchema column, ArrowType tableType) {
+  ParquetColumn(ColumnSchema column, ArrowType tableType, LegacyCalendar calendar) {
+    this.calendar = calendar;
     this.column = column;
     ArrowType fileType = getFileType(column);
     boolean isLocalTime =
@@ -190,12 +192,17 @@ final class ParquetColumn {
           copier.copyValue(row, row - from);
         }
       }
+    } catch (LegacyCalendar.ConversionException e) {
+      throw FoldlakeException.invalidArgument(
+          "row=%d column=%s is in the legacy calendar, and cannot be converted: %s; write the file"
+              + " with Spark's datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED",
+          precedingRowCount + row + 1, column.name(), e.getMessage());
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw FoldlakeException.invalidArgument(
           "row=%d column=%s value='%.80s' is not a valid %s: %s",
           precedingRowCount + row + 1,
           column.name(),
-          conversion == Conversion.LOCAL_TIME
+          conversion == Conversion.LOCAL_TIME || column.logicalType() instanceof LogicalType.TimestampType
               ? readLocalTimes(reader).apply(row)
               : readTexts(reader).apply(row),
           vectorType,
@@ -272,16 +279,29 @@ final class ParquetColumn {
   private IntToLongFunction readIntegers(ColumnReader reader) {
     if (column.type() == PhysicalType.INT32) {
       int[] values = reader.getInts();
-      return row -> values[row];
+      return calendar.hasDates() && column.logicalType() instanceof LogicalType.DateType
+          ? row -> LegacyCalendar.convertDay(values[row])
+          : row -> values[row];
     }
     long[] values = reader.getLongs();
+    // Spark writes a timestamp without a time zone in the Gregorian calendar under every setting.
+    if (calendar.hasTimestamps()
+        && column.logicalType() instanceof LogicalType.TimestampType type
+        && type.isAdjustedToUTC()) {
+      var fileType = new ArrowType.Timestamp(convertUnit(type.unit()), null);
+      return row ->
+          Timestamps.encodeTimestamp(
+              calendar.convertTime(Timestamps.decodeTimestamp(values[row], fileType.getUnit())), null, fileType);
+    }
     return row -> values[row];
   }
 
   private IntFunction<LocalDateTime> readLocalTimes(ColumnReader reader) {
     if (column.type() == PhysicalType.INT96) {
       BinaryValues values = reader.getBinaryValues();
-      return row -> decodeInt96(values.getBinary(row));
+      return calendar.hasInt96()
+          ? row -> calendar.convertTime(decodeInt96(values.getBinary(row)))
+          : row -> decodeInt96(values.getBinary(row));
     }
     IntToLongFunction values = readIntegers(reader);
     return column.logicalType() instanceof LogicalType.TimestampType type

@@ -135,13 +135,13 @@ final class ParquetField {
    *
    * @param checkLeaf receives each column with its type in the table
    */
-  Field bindField(Field tableField, BiConsumer<ColumnSchema, ArrowType> checkLeaf) {
+  Field bindField(Field tableField, LegacyCalendar calendar, BiConsumer<ColumnSchema, ArrowType> checkLeaf) {
     if (children.isEmpty()) {
       if (!tableField.getChildren().isEmpty()) {
-        return bindLeaf(tableField.getName(), ParquetColumn.getColumnType(leaf));
+        return bindLeaf(tableField.getName(), ParquetColumn.getColumnType(leaf), calendar);
       }
       checkLeaf.accept(leaf, tableField.getType());
-      return bindLeaf(tableField.getName(), tableField.getType());
+      return bindLeaf(tableField.getName(), tableField.getType(), calendar);
     }
     List<Field> fields = new ArrayList<>();
     for (ParquetField child : children) {
@@ -151,13 +151,13 @@ final class ParquetField {
                   .filter(field -> field.getName().equals(child.name))
                   .findFirst()
                   .orElseGet(() -> child.inferField(ParquetColumn::getColumnType)),
-              checkLeaf));
+              calendar, checkLeaf));
     }
     return createField(tableField.getName(), groupType, fields);
   }
 
-  private Field bindLeaf(String fieldName, ArrowType tableType) {
-    converter = new ParquetColumn(leaf, tableType);
+  private Field bindLeaf(String fieldName, ArrowType tableType, LegacyCalendar calendar) {
+    converter = new ParquetColumn(leaf, tableType, calendar);
     return Field.nullable(fieldName, converter.getVectorType());
   }
 

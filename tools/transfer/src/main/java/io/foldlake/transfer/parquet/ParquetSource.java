@@ -129,13 +129,14 @@ public final class ParquetSource {
         ColumnNames.matchNames(
             columns.stream().map(ParquetField::getName).toList(),
             tableSchema.getFields().stream().map(Field::getName).toList());
+    LegacyCalendar calendar = LegacyCalendar.parseFooter(file.getFileMetaData().keyValueMetadata());
     List<Field> fields = new ArrayList<>();
     for (String name : names) {
       Field tableField =
           name.equals(ColumnNames.OPERATION_COLUMN)
               ? Field.nullable(name, ArrowType.Utf8.INSTANCE)
               : tableSchema.findField(name);
-      fields.add(columns.get(fields.size()).bindField(tableField, this::checkTimeZone));
+      fields.add(columns.get(fields.size()).bindField(tableField, calendar, this::checkTimeZone));
     }
     long rowCount = 0;
     try (ColumnReaders readers =

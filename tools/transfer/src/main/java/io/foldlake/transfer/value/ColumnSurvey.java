@@ -64,6 +64,7 @@ public final class ColumnSurvey {
   /** Null unless the column is a part of the key. */
   private final @Nullable KeySpellings keySpellings;
 
+  private final VersionSpellings versionSpellings = new VersionSpellings();
   private final boolean canGroupDigitsByDot;
   private final boolean hasGivenMark;
   private boolean hasNullWord;
@@ -148,6 +149,7 @@ public final class ColumnSurvey {
   }
 
   private void classifyNumber(String text) {
+    versionSpellings.addNumber(text);
     hasDottedGroups |= text.indexOf('.') != text.lastIndexOf('.');
     hasComma |= text.indexOf(',') >= 0;
     if (!hasQuantityForm) {
@@ -162,7 +164,8 @@ public final class ColumnSurvey {
   private boolean hasNumbers() {
     return hasGivenMark
         || ((hasQuantityForm || (hasPlainInteger && !hasLikelyCode))
-            && (!hasDottedGroups || canGroupDigitsByDot || hasComma));
+            && (!hasDottedGroups || canGroupDigitsByDot || hasComma)
+ && !versionSpellings.canMergeVersions());
   }
 
   private boolean canMergeKeys(Set<? extends Enum<?>> conventions) {

@@ -91,7 +91,7 @@ public final class ValueParser {
   }
 
   /** Returns whether the text stands for null in a column that is not a string or binary column. */
-  static boolean isNullText(String text) {
+  public static boolean isNullText(String text) {
     return text.length() <= 4
         && (text.isEmpty() || !Character.isDigit(text.charAt(0)))
         && NULL_TEXTS.contains(text);
