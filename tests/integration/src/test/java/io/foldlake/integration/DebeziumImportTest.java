@@ -52,6 +52,8 @@ class DebeziumImportTest extends RunningClusterTest {
             "id",
             "--decimal-mode",
             "precise",
+            "--timestamp-unit",
+            "us,scanned_at=ms",
             "--source-table",
             "public.parcels")
         .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -147,7 +149,7 @@ class DebeziumImportTest extends RunningClusterTest {
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"new\":1}}", "line=2 has column=new"},
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"amount\":\"1234\"}}", "give --decimal-mode"},
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"amount\":\"BNI=\"}}", "scale=0, which makes it 1234"},
-      {"{\"op\":\"c\",\"after\":{\"id\":2,\"at\":1799316000123}}", "an unlikely time"},
+      {"{\"op\":\"c\",\"after\":{\"id\":2,\"at\":1799316000123}}", "--timestamp-unit"},
       {"{\"op\":\"t\",\"source\":{\"table\":\"other\"}}", "choose with --source-table"}
     };
     for (String[] invalid : cases) {

@@ -163,7 +163,7 @@ class ImportValuesTest extends RunningClusterTest {
     importLines("berlin", null, "id,value", "1,2026-07-01 12:00");
     importLines(
         "berlin",
-        ALL_EVENTS,
+        createUnitOptions("us"),
         buildEvent(2, "MicroTimestamp", "1782907200000000", ""),
         buildEvent(3, "IsoTimestamp", "'2026-07-01T12:00:00Z'", ""),
         buildEvent(4, "ZonedTimestamp", "'2026-07-01T10:00:00Z'", ""),
@@ -193,18 +193,26 @@ class ImportValuesTest extends RunningClusterTest {
     assertThat(readColumn("by_range", "value")).containsExactly("9999-12-31T00:00:00Z");
   }
 
+  private static DebeziumOptions createUnitOptions(String... units) {
+    return new DebeziumOptions(List.of(), null, false, false, null, false, null,
+        DebeziumOptions.DEFAULT_PLACEHOLDER, DebeziumOptions.parseTimestampUnits(List.of(units)));
+  }
+
   @Test
-  void refusesAnotherUnitAfterAValueThatFitsBoth() {
+  void takesTheUnitOfATimestampWithoutASchemaOnlyFromTheOption() throws IOException {
     createTable("units", new ArrowType.Timestamp(TimeUnit.MICROSECOND, null));
     // The last day of the year 9999 in milliseconds is a day of 1978 in microseconds.
-    assertThatThrownBy(() ->
-            importLines(
-                "units",
-                ALL_EVENTS,
-                "{'op':'c','after':{'id':1,'value':253402214400000}}",
-                "{'op':'c','after':{'id':2,'value':1782907200000}}"))
-        .hasMessageContaining("line=2 column=value")
-        .hasMessageContaining("an unlikely time");
+    String[] events = {
+      "{'op':'c','after':{'id':1,'value':253402214400000}}", "{'op':'c','after':{'id':2,'value':1000}}"
+    };
+    assertThatThrownBy(() -> importLines("units", ALL_EVENTS, events))
+        .hasMessageContainingAll("line=1 column=value", "9999-12-31T00:00:00 in ms", "--timestamp-unit");
+    assertThatThrownBy(() -> importLines("units", createUnitOptions("us", "valve=ms"), events))
+        .hasMessageContaining("column=valve");
+    assertThat(readColumn("units", "value")).isEmpty();
+
+    importLines("units", createUnitOptions("us", "Value=ms"), events);
+    assertThat(readColumn("units", "value")).containsExactly("9999-12-31T00:00:00", "1970-01-01T00:00:01");
   }
 
   @Test
@@ -273,7 +281,7 @@ class ImportValuesTest extends RunningClusterTest {
   void recognizesAConfiguredPlaceholder() throws IOException {
     createTable("configured", ArrowType.Binary.INSTANCE);
     importLines("configured", ALL_EVENTS, "{'op':'c','after':{'id':1,'value':'AAEC'}}");
-    var options = new DebeziumOptions(List.of(), null, false, false, null, false, null, "hex:cafe");
+    var options = new DebeziumOptions(List.of(), null, false, false, null, false, null, "hex:cafe", Map.of());
     importLines("configured", options, "{'op':'u','after':{'id':1,'value':'yv4='}}");
     assertThat(readColumn("configured", "value")).containsExactly("AAEC");
   }
@@ -286,12 +294,12 @@ class ImportValuesTest extends RunningClusterTest {
     createTable("nulls", ArrowType.Utf8.INSTANCE);
     String event = "{'op':'u','source':{'connector':'postgresql'},'after':{'id':1,'value':%s}}";
     for (String value :
-        List.of("12.5", "'9e107d9d372bb6826bd81d3542a419d6'", "'a remark of more than 24 bytes'")) {
+        List.of("125", "'9e107d9d372bb6826bd81d3542a419d6'", "'a remark of more than 24 bytes'")) {
       importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null"));
       assertThat(readColumn("nulls", "value")).containsExactly("null");
     }
     for (String value :
-        List.of("{'wkb':'AQ==','srid':null}", "0." + "3".repeat(40), "'" + "q".repeat(40) + "'")) {
+        List.of("12.5", "{'wkb':'AQ==','srid':null}", "0." + "3".repeat(40), "'" + "q".repeat(40) + "'")) {
       assertThatThrownBy(() ->
               importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null")))
           .hasMessageContainingAll("line=2 column=value", "--ambiguous-nulls");
@@ -310,6 +318,8 @@ class ImportValuesTest extends RunningClusterTest {
           decimal_text | STRING | '1000000000000000000000000000000000001' | '2000000000000000000000000000000000001' | false
           scaled_default | | {'scale':1,'value':'AMCXznvJBxWzS58QAAAAAQ=='} | {'scale':2,'value':'AMCXznvJBxWzS58QAAAAAQ=='} | true
           bits_default | | 'VVVVVVVVVVVVVVVVVVVVVVVVVVVVVVVV' | 'BQ==' | true
+          long_bits_default | | 'VVVVVVVVVVVVVVVVVVVVVVVVVVVVVVVV' | 'qqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq' | true
+          double_as_text | | 0.1 | 7.0 | true
           ordinary_text | | 'a remark of more than 24 bytes' | 'sent' | false
           """)
   void refusesADefaultWithoutASchemaUnlessTheIdentityIsFull(
@@ -343,6 +353,25 @@ class ImportValuesTest extends RunningClusterTest {
         event.formatted("c", null, oldRow.replace("'id':1", "'id':2")));
     assertThat(readColumn(table, "id")).containsExactly("2");
     assertThat(readColumn(table, "value")).isEqualTo(storedValues);
+  }
+
+  /** Under {@code decimal.handling.mode=double}, 0.1 can be a numeric of thousands of digits. */
+  @ParameterizedTest
+  @CsvSource({"double,7.0", "double,0.3333333333333333", "decimal,7.5", "decimal,null"})
+  void refusesAChangedNumberWithoutASchemaUnlessTheModeOrIdentityDecides(String type, String value) throws IOException {
+    String table = "rounded_" + type + value.replace('.', '_');
+    createTable(table, type.equals("double") ? new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE) : new ArrowType.Decimal(9, 1, 128));
+    String event = "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
+    importLines(table, ALL_EVENTS, event.formatted(null, 1, "0.10"), event.formatted(null, 2, 0.1));
+    importLines(table, ALL_EVENTS, event.formatted(null, 1, 0.1));
+
+    assertThatThrownBy(() -> importLines(table, ALL_EVENTS, event.formatted(null, 1, value)))
+        .hasMessageContainingAll("line=1 column=value", "--decimal-mode", "REPLICA IDENTITY FULL");
+    assertThat(readColumn(table, "value")).containsExactly("0.1", "0.1");
+
+    importLines(table, new DebeziumOptions(List.of(), DebeziumOptions.DecimalMode.PRECISE), event.formatted(null, 1, value));
+    importLines(table, ALL_EVENTS, event.formatted("{'id':2,'value':0.1}", 2, value));
+    assertThat(readColumn(table, "value")).containsExactly(value, value);
   }
 
   @Test

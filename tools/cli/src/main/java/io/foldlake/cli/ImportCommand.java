@@ -131,6 +131,13 @@ final class ImportCommand extends ClientCommand {
   DebeziumOptions.@Nullable DecimalMode decimalMode;
 
   @Option(
+      names = "--timestamp-unit",
+      split = ",",
+      paramLabel = "[COLUMN=]UNIT",
+      description = "s, ms, us or ns, for timestamps that change events without a schema have as numbers.")
+  List<String> timestampUnits = new ArrayList<>();
+
+  @Option(
       names = "--clamp-infinity",
       description = "Store an infinite date or timestamp of a change event as a distant one.")
   boolean clampsInfinity;
@@ -200,12 +207,12 @@ final class ImportCommand extends ClientCommand {
             ambiguousNullAction,
             reappliesEvents,
             missingKeyAction,
-            placeholder);
+            placeholder, DebeziumOptions.parseTimestampUnits(timestampUnits));
     if (!isDebezium
         && (file.equals(ImportOptions.STANDARD_INPUT)
             || !debezium.equals(new DebeziumOptions(List.of(), null)))) {
       throw FoldlakeException.invalidArgument(
-          "standard input, --source-table, --decimal-mode, --ambiguous-nulls, --missing-keys, --placeholder, --reapply-events, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
+          "standard input, --source-table, --decimal-mode, --timestamp-unit, --ambiguous-nulls, --missing-keys, --placeholder, --reapply-events, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
     }
     ImportOptions options =
         new ImportOptions(

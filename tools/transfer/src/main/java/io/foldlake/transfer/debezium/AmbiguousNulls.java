@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.List;
@@ -24,14 +25,13 @@ final class AmbiguousNulls {
   /** A bit string of this length has 24 bytes with its header. */
   private static final int MAX_INLINE_BIT_COUNT = 128;
 
-  /** A long {@code numeric} that is rounded to a double nearly always needs this many digits. */
-  private static final int MIN_ROUNDED_DIGIT_COUNT = 13;
-
-  /** The base64 length of an unscaled decimal of {@link #MIN_DIGIT_COUNT} digits. */
-  private static final int MIN_DECIMAL_BASE64_LENGTH = 20;
-
+  private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][+-]?\\d{1,3})?");
+  private static final Pattern DOUBLE = Pattern.compile("-?(\\d++\\.\\d++([eE][+-]?\\d++)?|Infinity)");
   private static final Pattern DECIMAL = Pattern.compile("-?\\d++(\\.\\d++)?");
   private static final Pattern BASE64 = Pattern.compile("[\\w+/-]++={0,2}");
+
+  /** Kafka Connect writes the bytes of a bit string in the standard alphabet. */
+  private static final Pattern CONNECT_BYTES = Pattern.compile("[\\p{Alnum}+/=]++");
 
   /** Digests and UUIDs use a part of base64's alphabet that encoded bytes do not keep to. */
   private static final Pattern HEXADECIMAL =
@@ -50,63 +50,62 @@ final class AmbiguousNulls {
   }
 
   /**
-   * Returns whether {@code value}, of an event without a schema, is a base64 decimal, or a short
-   * number or bit string, as a default is. Debezium reads the default of no other type that lacks a
-   * placeholder.
+   * Returns whether {@code value}, of an event without a schema, can be a number or a bit string.
+   * Debezium reads the default of no other type that lacks a placeholder.
    */
-  static boolean canBeDefault(JsonNode value, ArrowType type) {
-    return switch (type) {
-      case ArrowType.FloatingPoint _ -> !isRoundedDouble(value.asText());
-      case ArrowType.Decimal _ when value.isValueNode() ->
-          isShort(value) || !DECIMAL.matcher(value.asText()).matches();
-      case ArrowType.Binary _ when value.isValueNode() -> isShort(value);
-      case ArrowType.Utf8 _ when value.isTextual() -> isShort(value) && isBase64(value.asText());
-      default -> value.has("scale");
-    };
+  static boolean canBeDefault(JsonNode value, ArrowType type, @Nullable DecimalMode mode) {
+    return value.has("scale")
+        || switch (type) {
+          case ArrowType.FloatingPoint _ -> mode == null;
+          case ArrowType.Decimal _ -> value.isNumber() || mode == DecimalMode.PRECISE;
+          case ArrowType.Binary _ -> value.isValueNode();
+          case ArrowType.Utf8 _ -> value.isTextual() ? isBase64(value.asText()) && CONNECT_BYTES.matcher(value.asText()).matches() : value.isFloatingPointNumber();
+          default -> false;
+        };
   }
 
-  private static boolean isShort(JsonNode value) {
-    return value.asText().length() < MIN_DECIMAL_BASE64_LENGTH;
-  }
-
-  /** Returns whether two texts are the same value, which decimals are at any scale. */
+  /** Returns whether two texts are the same value, which numbers are at any scale. */
   static boolean isSameValue(String stored, @Nullable String value) {
     return stored.equals(value)
         || (value != null
-            && isLongDecimal(stored)
-            && DECIMAL.matcher(value).matches()
+            && NUMBER.matcher(stored).matches()
+            && NUMBER.matcher(value).matches()
             && new BigDecimal(stored).compareTo(new BigDecimal(value)) == 0);
   }
 
   /**
    * Returns whether {@code stored} can be a TOAST value for which {@code value} is sent as a
-   * default.
+   * default, under another mode than {@code double}.
    */
   static boolean canBecomeDefault(String stored, JsonNode value, ArrowType type) {
     return switch (type) {
-      case ArrowType.FloatingPoint _ -> isRoundedDouble(stored);
       case ArrowType.Binary _ -> stored.length() > MAX_INLINE_BIT_COUNT / 6;
       case ArrowType.Utf8 _ when value.isTextual() -> isLongBase64(stored);
       default -> isLongDecimal(stored);
     };
   }
 
-  /** Returns whether the event's schema leaves open that a double {@code field} is a numeric. */
-  static boolean canBeNumeric(DebeziumEvent event, String field) {
+  /**
+   * Returns whether {@code field} can be a {@code numeric} under {@code
+   * decimal.handling.mode=double}. Its stored value is rounded, and does not show its size.
+   */
+  static boolean canBeRoundedNumeric(DebeziumEvent event, String field, JsonNode value, String stored, ArrowType type) {
     JsonNode schema = event.fields().get(field);
-    return schema == null
-        || (schema.path("type").asText().equals("double")
-            && !DebeziumTypes.getSourceType(schema).equals("FLOAT8")
-            && event.fields().values().stream()
-                .map(other -> other.path("name").asText())
-                .noneMatch(name ->
-                    name.equals(DebeziumTypes.CONNECT + "Decimal")
-                        || name.equals(DebeziumValues.VARIABLE_SCALE_DECIMAL)));
-  }
-
-  private static boolean isRoundedDouble(String text) {
-    return text.endsWith("Infinity")
-        || text.chars().filter(Character::isDigit).count() >= MIN_ROUNDED_DIGIT_COUNT;
+    if (schema == null) {
+      return switch (type) {
+        case ArrowType.FloatingPoint _ -> true;
+        case ArrowType.Decimal _ -> value.isNull() || value.isFloatingPointNumber();
+        case ArrowType.Utf8 _ -> (value.isNull() || value.isFloatingPointNumber()) && DOUBLE.matcher(stored).matches();
+        default -> false;
+      };
+    }
+    return schema.path("type").asText().equals("double")
+        && !DebeziumTypes.getSourceType(schema).equals("FLOAT8")
+        && event.fields().values().stream()
+            .map(other -> other.path("name").asText())
+            .noneMatch(name ->
+                name.equals(DebeziumTypes.CONNECT + "Decimal")
+                    || name.equals(DebeziumValues.VARIABLE_SCALE_DECIMAL));
   }
 
   /** Returns whether {@code stored} can be a TOAST value of a type without a placeholder. */

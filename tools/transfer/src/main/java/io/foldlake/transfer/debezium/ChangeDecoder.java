@@ -1,5 +1,9 @@
 package io.foldlake.transfer.debezium;
 
+import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
+import java.util.Objects;
+import java.util.HashMap;
+import org.apache.arrow.vector.types.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
@@ -26,16 +30,29 @@ final class ChangeDecoder {
   private final int[] keyIndexes;
   private final List<DebeziumValues> decoders;
   private final Placeholders placeholders;
-  private final boolean hasDecimalMode;
+  private final @Nullable DecimalMode decimalMode;
   private final Map<String, Integer> indexesByField = new ConcurrentHashMap<>();
 
   ChangeDecoder(Table table, DebeziumOptions options) {
     columns = table.getSchema().getFields();
     columnNames = columns.stream().map(Field::getName).toList();
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
-    decoders = columns.stream().map(column -> new DebeziumValues(column, options)).toList();
+    Map<String, TimeUnit> units = new HashMap<>();
+    options.timestampUnits().forEach((name, unit) ->
+        units.put(
+            name.equals(DebeziumOptions.OTHER_COLUMNS)
+                ? name
+                : ColumnNames.findName(name, columnNames)
+                    .orElseThrow(() ->
+                        FoldlakeException.invalidArgument(
+                            "--timestamp-unit names column=%s, which is not among the table's columns=%s", name, columnNames)),
+            unit));
+    decoders =
+        columns.stream()
+            .map(column -> new DebeziumValues(column, options, units.getOrDefault(column.getName(), units.get(DebeziumOptions.OTHER_COLUMNS))))
+            .toList();
     placeholders = new Placeholders(options.placeholder());
-    hasDecimalMode = options.decimalMode() != null;
+    decimalMode = options.decimalMode();
   }
 
   BitSet getKeyColumns() {
@@ -92,7 +109,7 @@ final class ChangeDecoder {
       } else if (kind != Kind.DELETE || isKeyColumn(index)) {
         values[index] = decodeValue(event, field, index);
       }
-      if (canLackValues && canBeAbsent(event, kind, field, index) && !isKeyColumn(index)) {
+      if (canLackValues && !unavailableColumns.get(index) && canBeAbsent(event, kind, field, index) && !isKeyColumn(index)) {
         absentFields.add(name);
       }
     }
@@ -107,7 +124,7 @@ final class ChangeDecoder {
     JsonNode schema = event.fields().get(field.getKey());
     if (schema == null && !field.getValue().isNull()) {
       return (kind == Kind.DELETE || !event.before().isObject())
-          && AmbiguousNulls.canBeDefault(field.getValue(), columns.get(index).getType());
+          && AmbiguousNulls.canBeDefault(field.getValue(), columns.get(index).getType(), decimalMode);
     }
     return AmbiguousNulls.canBeAbsent(field.getValue(), schema)
         && AmbiguousNulls.canBeAbsent(event.before().path(field.getKey()), schema);
@@ -141,15 +158,12 @@ final class ChangeDecoder {
   }
 
   /**
-   * The before-image of a delete has the stored decimal under the full identity, and else can have
-   * a default.
+   * The before-image of a delete has the stored value under the full identity, and else can have a
+   * default.
    */
   private @Nullable String findValue(DebeziumChange change, String field, int index) {
-    JsonNode value = getImage(change).path(field);
-    boolean isDecimal =
-        value.has("scale") || columns.get(index).getType() instanceof ArrowType.Decimal;
-    return change.isDelete() && isDecimal && !change.event().fields().containsKey(field)
-        ? decodeValue(change.event(), Map.entry(field, value), index)
+    return change.isDelete() && hasValueWithoutSchema(change, field)
+        ? decodeValue(change.event(), Map.entry(field, getImage(change).path(field)), index)
         : change.values()[index];
   }
 
@@ -159,30 +173,15 @@ final class ChangeDecoder {
 
   private boolean canStandForValue(
       DebeziumChange change, String field, String stored, ArrowType type) {
-    JsonNode schema = change.event().fields().get(field);
-    boolean isFloatingPoint =
-        type instanceof ArrowType.FloatingPoint
-            || (schema != null && schema.path("type").asText().equals("double"));
-    if (isFloatingPoint
-        && (hasDecimalMode || !AmbiguousNulls.canBeNumeric(change.event(), field))) {
-      return false;
-    }
-    return hasValueWithoutSchema(change, field)
-        ? AmbiguousNulls.canBecomeDefault(stored, getImage(change).path(field), type)
-        : isFloatingPoint || AmbiguousNulls.canLackPlaceholder(stored, schema, type);
+    return canBeRoundedNumeric(change, field, stored, type)
+        || (hasValueWithoutSchema(change, field)
+            ? AmbiguousNulls.canBecomeDefault(stored, getImage(change).path(field), type)
+            : AmbiguousNulls.canLackPlaceholder(stored, change.event().fields().get(field), type));
   }
 
-  /** Returns the floating-point columns for which the change has a value, but no schema. */
-  BitSet findFloatingPointValues(DebeziumChange change) {
-    BitSet selectedColumns = new BitSet();
-    for (String field : change.absentFields()) {
-      int index = findColumnIndex(field, change.event().lineNumber());
-      selectedColumns.set(
-          index,
-          columns.get(index).getType() instanceof ArrowType.FloatingPoint
-              && hasValueWithoutSchema(change, field));
-    }
-    return selectedColumns;
+  private boolean canBeRoundedNumeric(DebeziumChange change, String field, String stored, ArrowType type) {
+    return decimalMode == null
+        && AmbiguousNulls.canBeRoundedNumeric(change.event(), field, getImage(change).path(field), stored, type);
   }
 
   private static boolean hasValueWithoutSchema(DebeziumChange change, String field) {
@@ -193,15 +192,15 @@ final class ChangeDecoder {
    * Returns those of {@code ambiguousColumns} whose source type or default the event does not
    * identify. Ignoring their values would discard ordinary changes.
    */
-  BitSet selectUnidentifiedColumns(DebeziumChange change, BitSet ambiguousColumns) {
+  BitSet selectUnidentifiedColumns(DebeziumChange change, BitSet ambiguousColumns, @Nullable String[] oldRow) {
     BitSet selectedColumns = new BitSet();
     for (String field : change.absentFields()) {
       int index = findColumnIndex(field, change.event().lineNumber());
       selectedColumns.set(
           index,
           ambiguousColumns.get(index)
-              && (columns.get(index).getType() instanceof ArrowType.FloatingPoint
-                  || hasValueWithoutSchema(change, field)));
+              && (hasValueWithoutSchema(change, field)
+                  || canBeRoundedNumeric(change, field, Objects.requireNonNull(oldRow[index]), columns.get(index).getType())));
     }
     return selectedColumns;
   }

@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import java.util.Objects;
 import static io.foldlake.transfer.debezium.DebeziumTypes.CONNECT;
 import static io.foldlake.transfer.debezium.DebeziumTypes.TIME;
 
@@ -9,7 +10,6 @@ import io.foldlake.transfer.value.Timestamps;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
@@ -39,20 +39,13 @@ final class DebeziumTimes {
   private static final Set<String> INFINITE_DATE_TEXTS =
       Set.of("+5877611-06-21Z", "-5877611-06-22Z");
 
-  /** A time before the year 2243, read in a unit that is 1,000 times too small, is below this. */
-  private static final Duration MIN_LIKELY_TIME = Duration.ofDays(100);
-
-  /** So is a time before the year 10000 below this. */
-  private static final Duration MIN_EVIDENT_TIME = Duration.ofDays(3000);
-
-  private static final long MAX_LIKELY_SECONDS =
-      LocalDate.of(10_000, 1, 1).toEpochSecond(LocalTime.MIDNIGHT, ZoneOffset.UTC);
-
   private final ArrowType type;
   private final boolean clampsInfinity;
-  private volatile boolean isUnitEvident;
+  private final @Nullable TimeUnit timestampUnit;
 
-  DebeziumTimes(ArrowType type, boolean clampsInfinity) {
+  /** {@code timestampUnit} is that of the numbers without a schema, if it is known. */
+  DebeziumTimes(ArrowType type, boolean clampsInfinity, @Nullable TimeUnit timestampUnit) {
+    this.timestampUnit = timestampUnit;
     this.clampsInfinity = clampsInfinity;
     this.type = type;
   }
@@ -77,21 +70,18 @@ final class DebeziumTimes {
     if (type instanceof ArrowType.Date) {
       return formatDate(value);
     }
-    if (!(type instanceof ArrowType.Timestamp timestamp)) {
+    if (!(type instanceof ArrowType.Timestamp)) {
       return Long.toString(value);
     }
-    if (value != 0 && !isInfinite(value)) {
-      Duration time = Duration.of(value, Timestamps.getChronoUnit(timestamp.getUnit())).abs();
-      if ((!isUnitEvident && time.compareTo(MIN_LIKELY_TIME) < 0)
-          || time.toSeconds() >= MAX_LIKELY_SECONDS) {
-        throw new IllegalArgumentException(
-            "it is an unlikely time in the column's unit; give the column the source's unit, or send events with schemas");
-      }
-      if (!isUnitEvident && time.compareTo(MIN_EVIDENT_TIME) >= 0) {
-        isUnitEvident = true;
-      }
+    if (timestampUnit == null && value != 0 && !isInfinite(value)) {
+      throw new IllegalArgumentException(
+          "it names no unit, and is %s in ms, %s in us and %s in ns; send events with schemas, or give --timestamp-unit [COLUMN=]UNIT"
+              .formatted(
+                  formatTimestamp(value, TimeUnit.MILLISECOND),
+                  formatTimestamp(value, TimeUnit.MICROSECOND),
+                  formatTimestamp(value, TimeUnit.NANOSECOND)));
     }
-    return formatTimestamp(value, timestamp.getUnit());
+    return formatTimestamp(value, Objects.requireNonNullElse(timestampUnit, TimeUnit.MICROSECOND));
   }
 
   /** Decodes a string, which need not be temporal; {@code typeName} is null without a schema. */

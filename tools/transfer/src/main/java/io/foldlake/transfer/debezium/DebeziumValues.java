@@ -1,5 +1,6 @@
 package io.foldlake.transfer.debezium;
 
+import org.apache.arrow.vector.types.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns Debezium's encoding of one column's values into the text that {@link ValueParser} reads.
- * Without a schema, the column's type gives the scale of a decimal and the unit of a timestamp.
+ * Without a schema, the options give the encoding of a decimal and the unit of a timestamp.
  * Thread-safe.
  */
 final class DebeziumValues {
@@ -40,13 +41,13 @@ final class DebeziumValues {
   /** Of the element of a list, the fields of a struct, or the key and the value of a map. */
   private final SequencedMap<String, DebeziumValues> childDecoders = new LinkedHashMap<>();
 
-  DebeziumValues(Field column, DebeziumOptions options) {
+  DebeziumValues(Field column, DebeziumOptions options, @Nullable TimeUnit timestampUnit) {
     type = column.getType();
-    times = new DebeziumTimes(type, options.clampsInfinity());
+    times = new DebeziumTimes(type, options.clampsInfinity(), timestampUnit);
     decimalMode = options.decimalMode();
     Field parent = type instanceof ArrowType.Map ? column.getChildren().getFirst() : column;
     for (Field child : parent.getChildren()) {
-      childDecoders.put(child.getName(), new DebeziumValues(child, options));
+      childDecoders.put(child.getName(), new DebeziumValues(child, options, timestampUnit));
     }
   }
 

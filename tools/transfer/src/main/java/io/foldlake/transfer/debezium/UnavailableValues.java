@@ -54,7 +54,7 @@ final class UnavailableValues {
     unconfirmedValues.removeReplacedValues(update, keptColumns);
     unconfirmedValues.addValues(
         update,
-        decoder.selectUnidentifiedColumns(update, ambiguousColumns),
+        decoder.selectUnidentifiedColumns(update, ambiguousColumns, oldRow),
         Cause.UNIDENTIFIED_VALUE,
         delivery == Delivery.REPEATED);
     if (nullAction == null) {
@@ -75,10 +75,7 @@ final class UnavailableValues {
 
   /** Returns a mask of the columns that an insert can lack if it is half of a key change. */
   long computeAbsentColumnMask(DebeziumChange insert) {
-    BitSet columns = selectAbsentColumns(insert, -1);
-    // Nearly every floating-point value of an event without a schema can be a default.
-    columns.andNot(decoder.findFloatingPointValues(insert));
-    return computeMask(columns);
+    return computeMask(selectAbsentColumns(insert, -1));
   }
 
   private static long computeMask(BitSet columns) {

@@ -25,7 +25,7 @@ final class UnconfirmedValues {
             + " --ambiguous-nulls ignore or store"),
     UNIDENTIFIED_VALUE(
         "can be the null or default that Debezium sends for an unchanged TOAST numeric or bit string;"
-            + " for a floating-point column, repeat from that line with --decimal-mode precise or string if that is the"
+            + " for a number, repeat from that line with --decimal-mode precise or string if that is the"
             + " connector's decimal.handling.mode; otherwise give the source table REPLICA IDENTITY FULL, and"
             + " import a new snapshot, or repeat with --ambiguous-nulls store if the value has changed"),
     KEY_CHANGE(

@@ -1,5 +1,9 @@
 package io.foldlake.transfer.options;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.apache.arrow.vector.types.TimeUnit;
+import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param truncatesUnknownRows whether a truncate may delete rows whose source table is not recorded
  * @param ambiguousNullAction null refuses a null that can stand for an unchanged value
  * @param reappliesEvents whether events up to the table's position count as new ones
- * @param missingKeyAction null deletes the keys that a snapshot lacks if the events show that it
- *     covers the table, and refuses them otherwise
+ * @param missingKeyAction null refuses the keys that a snapshot lacks
  * @param placeholder the connector's {@code unavailable.value.placeholder}
+ * @param timestampUnits by column name or {@link #OTHER_COLUMNS}, the unit of a timestamp that an
+ *     event without a schema has as a number
  */
 public record DebeziumOptions(
     List<String> sourceTables,
@@ -24,7 +29,9 @@ public record DebeziumOptions(
     @Nullable AmbiguousNullAction ambiguousNullAction,
     boolean reappliesEvents,
     @Nullable MissingKeyAction missingKeyAction,
-    String placeholder) {
+    String placeholder,
+    Map<String, TimeUnit> timestampUnits) {
+  public static final String OTHER_COLUMNS = "";
   public static final String DEFAULT_PLACEHOLDER = "__debezium_unavailable_value";
 
   public DebeziumOptions(
@@ -41,11 +48,29 @@ public record DebeziumOptions(
         ambiguousNullAction,
         false,
         null,
-        DEFAULT_PLACEHOLDER);
+        DEFAULT_PLACEHOLDER, Map.of());
   }
 
   public DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
     this(sourceTables, decimalMode, false, false, null);
+  }
+
+  /** Parses values of the form {@code [COLUMN=]UNIT}. Throws INVALID_ARGUMENT. */
+  public static Map<String, TimeUnit> parseTimestampUnits(List<String> values) {
+    Map<String, TimeUnit> units = new HashMap<>();
+    for (String value : values) {
+      int separatorIndex = value.lastIndexOf('=');
+      units.put(
+          separatorIndex < 0 ? OTHER_COLUMNS : value.substring(0, separatorIndex),
+          switch (value.substring(separatorIndex + 1)) {
+            case "s" -> TimeUnit.SECOND;
+            case "ms" -> TimeUnit.MILLISECOND;
+            case "us" -> TimeUnit.MICROSECOND;
+            case "ns" -> TimeUnit.NANOSECOND;
+            default -> throw FoldlakeException.invalidArgument("timestamp_unit=%s must end with s, ms, us or ns", value);
+          });
+    }
+    return units;
   }
 
   /** What to do with a null that can stand for an unchanged TOAST value. */

@@ -1,0 +1,17 @@
+# K1: a default replaced an unchanged TOAST value
+
+**Found by** the work on [event rules](debezium-event-rules.md), and listed as a known issue. Without schemas and the full identity, an unchanged `numeric` under
+`decimal.handling.mode=double`, or a bit string with a long default, was replaced by the column's default or null.
+
+**Cause.** `AmbiguousNulls` guessed from the digits of a double and from the length of the new value. A long `numeric` can round to `0.1`, and a default can have any length.
+
+**Fix.** The lengths of new values and of doubles decide nothing, and that code is deleted. A changed number that can be of the double mode is refused unless `--decimal-mode` names another one,
+also in a decimal or string column. Any other value is refused if the stored one is large enough for PostgreSQL to move it out of its row, which is a fact about its storage.
+
+The first version took the placeholder itself, which has 28 characters of the URL alphabet, for a default in base64. `DebeziumImportTest` showed that.
+
+**Cost.** A PostgreSQL stream with neither schemas nor the full identity needs `--decimal-mode` if it changes a double, and `--ambiguous-nulls store` if it changes a long binary or base64 value.
+The earlier entry rejected this for that reason.
+
+**Tests.** `ImportValuesTest.refusesAChangedNumberWithoutASchemaUnlessTheModeOrIdentityDecides`, and two more cases of `refusesADefaultWithoutASchemaUnlessTheIdentityIsFull`.
+A null that replaces the string `12.5` was required to pass, and is now required to be refused.
