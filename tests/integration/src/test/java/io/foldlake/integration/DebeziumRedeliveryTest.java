@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,6 +194,57 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
     assertThatThrownBy(() -> importEvents(table, source.events.subList(70, 85)))
         .hasMessageContaining("continue with its next event");
     importEvents(table, source.listEventsFrom(85));
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesARepeatedEventFromBeforeAFailover() throws IOException {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1);
+    source.updateRow(1, true, false);
+    source.resetLsn();
+    source.updateRow(1, true, false);
+    convertToMySql(source);
+    Table table = createTable("failover");
+    importEvents(table, selectEvents(source, "01"));
+    runImport(table, selectEvents(source, "2"), "--reapply-events");
+
+    assertThatThrownBy(() -> importEvents(table, selectEvents(source, "1")))
+        .hasMessageContaining("continue with its next event");
+    importEvents(table, selectEvents(source, "2"));
+    assertRows(table, source);
+  }
+
+  /** Event 1 updates key 1, and is late. Event 0 inserted that key. */
+  private static DebeziumSource createSourceWithTwoPartitions() {
+    DebeziumSource source = new DebeziumSource(true);
+    source.insertRows(1);
+    source.updateRow(1, true, false);
+    source.insertRows(2);
+    return source;
+  }
+
+  @Test
+  @ExpectedToFail(value = "the row returns to its value, as after a complete replay", withExceptions = AssertionError.class)
+  void keepsOrReportsALateEventThatAReplayUndoes() throws IOException {
+    DebeziumSource source = createSourceWithTwoPartitions();
+    Table table = createTable("undone_late_event");
+    importEvents(table, selectEvents(source, "02"));
+    try {
+      importEvents(table, selectEvents(source, "10"));
+    } catch (FoldlakeException _) {
+      importEvents(table, selectEvents(source, "1"));
+    }
+    assertRows(table, source);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a late event cannot be told from the start of a replay", withExceptions = FoldlakeException.class)
+  void acceptsALateEventInALaterImport() throws IOException {
+    DebeziumSource source = createSourceWithTwoPartitions();
+    Table table = createTable("late_event");
+    importEvents(table, selectEvents(source, "02"));
+    importEvents(table, selectEvents(source, "1"));
     assertRows(table, source);
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -204,6 +205,7 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
               Objects.requireNonNull(writer.getSourcePosition())
                   .replaceFirst("\"version\":4,\"tableHash\":-?\\d+", "\"version\":3")
                   .replace("\"isPartial\":false,", "")
+                  .replace(",0]}", "]}")
                   .replace("STARTED", "FIRST_ROW"));
         }
       }
@@ -243,6 +245,18 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
     cluster.runCommand("backup", "create", table.getName(), "nightly", backup);
     table.dropTable();
     cluster.runCommand("backup", "restore", backup);
+  }
+
+  /** No event marks the end of an incremental snapshot, and an empty one has no event. */
+  @Test
+  @ExpectedToFail(value = "change events do not show which keys these snapshots lack", withExceptions = AssertionError.class)
+  void deletesTheKeysThatAnIncrementalSnapshotLacks() throws IOException {
+    DebeziumSource source = createSourceWithLostDelete();
+    List.of(1, 3, 4).forEach(source::readIncrementally);
+    source.insertRows(5);
+    Table table = createTable("incremental");
+    importEvents(table, source.events);
+    assertRows(table, source);
   }
 
   /** A connector that keeps its slot streams from its stored offset after a new snapshot. */

@@ -20,8 +20,9 @@ final class EventHashes {
    * The end of the applied events.
    *
    * @param maxOffset see {@link LogOffsets}; null if a position of version 1 or 2 lacks it
+   * @param offsetResetMillis an applied event up to this time can have a greater offset
    */
-  record Horizon(LogProgress progress, @Nullable String maxOffset) {}
+  record Horizon(LogProgress progress, @Nullable String maxOffset, long offsetResetMillis) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Generation(long[] sortedHashes, Horizon end) {}

@@ -54,11 +54,12 @@ record ImportPosition(
       long insertMask,
       long rowHashDifference,
       boolean hasChangeAfterReads,
-      @Nullable String maxOffset) {}
+      @Nullable String maxOffset,
+      long offsetResetMillis) {}
 
   History resolveHistory() {
     String maxOffset = progress.equals(LogProgress.START) ? "" : null;
-    return history != null ? history : new History(0, false, false, 0, 0, 0, false, maxOffset);
+    return history != null ? history : new History(0, false, false, 0, 0, 0, false, maxOffset, 0);
   }
 
   /** Returns the position from which {@code --reapply-events} continues. */
@@ -83,7 +84,7 @@ record ImportPosition(
             stored.insertMask(),
             0,
             stored.hasChangeAfterReads(),
-            stored.maxOffset()));
+            stored.maxOffset(), stored.offsetResetMillis()));
   }
 
   /** Reads every version. Throws INVALID_ARGUMENT. */

@@ -44,6 +44,7 @@ final class ReplayTracker {
 
   private long earlierEventCount;
   private @Nullable String maxOffset;
+  private long offsetResetMillis;
   private long lastEventHash;
   private long appliedEventHash;
   private long rowHashDifference;
@@ -67,6 +68,7 @@ final class ReplayTracker {
     this.order = order;
     this.reappliesEvents = reappliesEvents;
     maxOffset = start.maxOffset();
+    offsetResetMillis = start.offsetResetMillis();
     hashes = new EventHashes(this::getCurrentHorizon);
     lastEventHash = start.lastEventHash();
     rowHashDifference = start.rowHashDifference();
@@ -78,7 +80,7 @@ final class ReplayTracker {
   }
 
   private Horizon getCurrentHorizon() {
-    return new Horizon(order.getProgress(), maxOffset);
+    return new Horizon(order.getProgress(), maxOffset, offsetResetMillis);
   }
 
   /** Returns whether rows can differ from their values before the repeated events. */
@@ -178,6 +180,7 @@ final class ReplayTracker {
     return event.getTimeMillis() != 0
         && event.getTimeMillis() <= horizon.progress().maxTimeMillis()
         && (horizon.maxOffset() == null
+            || event.getTimeMillis() <= horizon.offsetResetMillis()
             || LogOffsets.encodeOffset(event).compareTo(horizon.maxOffset()) <= 0);
   }
 
@@ -261,6 +264,9 @@ final class ReplayTracker {
             ? event.getTimeMillis() >= order.getProgress().maxTimeMillis() && !offset.isEmpty()
             : offset.compareTo(maxOffset) > 0;
     if (replacesOffset) {
+      if (maxOffset != null && offset.compareTo(maxOffset) < 0) {
+        offsetResetMillis = maxTimeMillis;
+      }
       maxOffset = offset;
     }
   }
@@ -300,6 +306,7 @@ final class ReplayTracker {
         halves.getInsertMask(),
         rowHashDifference,
         hasChangeAfterReads,
-        maxOffset);
+        maxOffset,
+        offsetResetMillis);
   }
 }
