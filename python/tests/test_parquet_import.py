@@ -248,7 +248,8 @@ def test_converts_dates_only_from_the_legacy_calendar(import_file, tmp_path, ent
 
 @pytest.mark.parametrize("is_int96", [False, True])
 @pytest.mark.parametrize(
-    ("zone", "standard_offset", "mean_time_offset"), [("UTC", 0, 0), ("America/Los_Angeles", -28_800, -28_378)]
+    ("zone", "standard_offset", "mean_time_offset"),
+    [("UTC", 0, 0), ("America/Los_Angeles", -28_800, -28_378)],
 )
 def test_converts_timestamps_from_the_legacy_calendar(
     import_file, tmp_path, is_int96, zone, standard_offset, mean_time_offset

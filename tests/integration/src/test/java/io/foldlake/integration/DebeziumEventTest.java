@@ -68,7 +68,8 @@ abstract class DebeziumEventTest extends RunningClusterTest {
             null,
             false,
             DebeziumOptions.MissingKeyAction.DELETE,
-            DebeziumOptions.DEFAULT_PLACEHOLDER, Map.of()));
+            DebeziumOptions.DEFAULT_PLACEHOLDER,
+            Map.of()));
   }
 
   FileImport.Result importWithDefaults(Table table, List<String> events) throws IOException {

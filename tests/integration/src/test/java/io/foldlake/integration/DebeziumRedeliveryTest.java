@@ -1,6 +1,5 @@
 package io.foldlake.integration;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Redeliveries inside transactions, inputs that end in a redelivery, and late removals. */
 class DebeziumRedeliveryTest extends DebeziumEventTest {
@@ -225,7 +225,9 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the row returns to its value, as after a complete replay", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the row returns to its value, as after a complete replay",
+      withExceptions = AssertionError.class)
   void keepsOrReportsALateEventThatAReplayUndoes() throws IOException {
     DebeziumSource source = createSourceWithTwoPartitions();
     Table table = createTable("undone_late_event");
@@ -239,7 +241,9 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a late event cannot be told from the start of a replay", withExceptions = FoldlakeException.class)
+  @ExpectedToFail(
+      value = "a late event cannot be told from the start of a replay",
+      withExceptions = FoldlakeException.class)
   void acceptsALateEventInALaterImport() throws IOException {
     DebeziumSource source = createSourceWithTwoPartitions();
     Table table = createTable("late_event");

@@ -1,6 +1,5 @@
 package io.foldlake.integration;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A snapshot deletes the keys that it lacks only if it is declared to have all rows of the source.
@@ -249,7 +249,9 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
 
   /** No event marks the end of an incremental snapshot, and an empty one has no event. */
   @Test
-  @ExpectedToFail(value = "change events do not show which keys these snapshots lack", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "change events do not show which keys these snapshots lack",
+      withExceptions = AssertionError.class)
   void deletesTheKeysThatAnIncrementalSnapshotLacks() throws IOException {
     DebeziumSource source = createSourceWithLostDelete();
     List.of(1, 3, 4).forEach(source::readIncrementally);

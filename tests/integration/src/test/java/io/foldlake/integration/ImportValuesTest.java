@@ -73,7 +73,18 @@ class ImportValuesTest extends RunningClusterTest {
     FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
     var options =
         new ImportOptions(
-            file, format, UTF_8, List.of("id"), null, null, null, null, null, Map.of(), null, debezium);
+            file,
+            format,
+            UTF_8,
+            List.of("id"),
+            null,
+            null,
+            null,
+            null,
+            null,
+            Map.of(),
+            null,
+            debezium);
     return new FileImport(client, table, options, (_, _) -> {}).runImport();
   }
 
@@ -194,8 +205,16 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   private static DebeziumOptions createUnitOptions(String... units) {
-    return new DebeziumOptions(List.of(), null, false, false, null, false, null,
-        DebeziumOptions.DEFAULT_PLACEHOLDER, DebeziumOptions.parseTimestampUnits(List.of(units)));
+    return new DebeziumOptions(
+        List.of(),
+        null,
+        false,
+        false,
+        null,
+        false,
+        null,
+        DebeziumOptions.DEFAULT_PLACEHOLDER,
+        DebeziumOptions.parseTimestampUnits(List.of(units)));
   }
 
   @Test
@@ -203,16 +222,19 @@ class ImportValuesTest extends RunningClusterTest {
     createTable("units", new ArrowType.Timestamp(TimeUnit.MICROSECOND, null));
     // The last day of the year 9999 in milliseconds is a day of 1978 in microseconds.
     String[] events = {
-      "{'op':'c','after':{'id':1,'value':253402214400000}}", "{'op':'c','after':{'id':2,'value':1000}}"
+      "{'op':'c','after':{'id':1,'value':253402214400000}}",
+      "{'op':'c','after':{'id':2,'value':1000}}"
     };
     assertThatThrownBy(() -> importLines("units", ALL_EVENTS, events))
-        .hasMessageContainingAll("line=1 column=value", "9999-12-31T00:00:00 in ms", "--timestamp-unit");
+        .hasMessageContainingAll(
+            "line=1 column=value", "9999-12-31T00:00:00 in ms", "--timestamp-unit");
     assertThatThrownBy(() -> importLines("units", createUnitOptions("us", "valve=ms"), events))
         .hasMessageContaining("column=valve");
     assertThat(readColumn("units", "value")).isEmpty();
 
     importLines("units", createUnitOptions("us", "Value=ms"), events);
-    assertThat(readColumn("units", "value")).containsExactly("9999-12-31T00:00:00", "1970-01-01T00:00:01");
+    assertThat(readColumn("units", "value"))
+        .containsExactly("9999-12-31T00:00:00", "1970-01-01T00:00:01");
   }
 
   @Test
@@ -281,7 +303,8 @@ class ImportValuesTest extends RunningClusterTest {
   void recognizesAConfiguredPlaceholder() throws IOException {
     createTable("configured", ArrowType.Binary.INSTANCE);
     importLines("configured", ALL_EVENTS, "{'op':'c','after':{'id':1,'value':'AAEC'}}");
-    var options = new DebeziumOptions(List.of(), null, false, false, null, false, null, "hex:cafe", Map.of());
+    var options =
+        new DebeziumOptions(List.of(), null, false, false, null, false, null, "hex:cafe", Map.of());
     importLines("configured", options, "{'op':'u','after':{'id':1,'value':'yv4='}}");
     assertThat(readColumn("configured", "value")).containsExactly("AAEC");
   }
@@ -299,7 +322,11 @@ class ImportValuesTest extends RunningClusterTest {
       assertThat(readColumn("nulls", "value")).containsExactly("null");
     }
     for (String value :
-        List.of("12.5", "{'wkb':'AQ==','srid':null}", "0." + "3".repeat(40), "'" + "q".repeat(40) + "'")) {
+        List.of(
+            "12.5",
+            "{'wkb':'AQ==','srid':null}",
+            "0." + "3".repeat(40),
+            "'" + "q".repeat(40) + "'")) {
       assertThatThrownBy(() ->
               importLines("nulls", ALL_EVENTS, event.formatted(value), event.formatted("null")))
           .hasMessageContainingAll("line=2 column=value", "--ambiguous-nulls");
@@ -358,10 +385,16 @@ class ImportValuesTest extends RunningClusterTest {
   /** Under {@code decimal.handling.mode=double}, 0.1 can be a numeric of thousands of digits. */
   @ParameterizedTest
   @CsvSource({"double,7.0", "double,0.3333333333333333", "decimal,7.5", "decimal,null"})
-  void refusesAChangedNumberWithoutASchemaUnlessTheModeOrIdentityDecides(String type, String value) throws IOException {
+  void refusesAChangedNumberWithoutASchemaUnlessTheModeOrIdentityDecides(String type, String value)
+      throws IOException {
     String table = "rounded_" + type + value.replace('.', '_');
-    createTable(table, type.equals("double") ? new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE) : new ArrowType.Decimal(9, 1, 128));
-    String event = "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
+    createTable(
+        table,
+        type.equals("double")
+            ? new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)
+            : new ArrowType.Decimal(9, 1, 128));
+    String event =
+        "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
     importLines(table, ALL_EVENTS, event.formatted(null, 1, "0.10"), event.formatted(null, 2, 0.1));
     importLines(table, ALL_EVENTS, event.formatted(null, 1, 0.1));
 
@@ -369,7 +402,10 @@ class ImportValuesTest extends RunningClusterTest {
         .hasMessageContainingAll("line=1 column=value", "--decimal-mode", "REPLICA IDENTITY FULL");
     assertThat(readColumn(table, "value")).containsExactly("0.1", "0.1");
 
-    importLines(table, new DebeziumOptions(List.of(), DebeziumOptions.DecimalMode.PRECISE), event.formatted(null, 1, value));
+    importLines(
+        table,
+        new DebeziumOptions(List.of(), DebeziumOptions.DecimalMode.PRECISE),
+        event.formatted(null, 1, value));
     importLines(table, ALL_EVENTS, event.formatted("{'id':2,'value':0.1}", 2, value));
     assertThat(readColumn(table, "value")).containsExactly(value, value);
   }
@@ -477,8 +513,10 @@ class ImportValuesTest extends RunningClusterTest {
         .contains("line=2", "--quote double or none", "No row was committed");
     cluster.runCommand("import", "unquoted", file, "--primary-key=id", "--quote=none");
     cluster.runCommand("import", "enclosed", file, "--primary-key=id", "--quote=double");
-    assertThat(readColumn("unquoted", "title")).containsExactly("\"Harbour", "\uD83D\uDC00", "Extended 12\"");
-    assertThat(readColumn("enclosed", "title")).containsExactly("Harbour\n2\t\uD83D\uDC00\n3\tExtended 12");
+    assertThat(readColumn("unquoted", "title"))
+        .containsExactly("\"Harbour", "\uD83D\uDC00", "Extended 12\"");
+    assertThat(readColumn("enclosed", "title"))
+        .containsExactly("Harbour\n2\t\uD83D\uDC00\n3\tExtended 12");
   }
 
   @Test
@@ -498,13 +536,20 @@ class ImportValuesTest extends RunningClusterTest {
         "{'schema':{'fields':[{'field':'after','fields':[{'field':'id','type':'int64'},{'field':'value',"
             + "'type':'int64','parameters':{'__debezium.source.column.type':'BIGINT UNSIGNED'}}]}]},"
             + "'payload':{'op':'c','after':{'id':%d,'value':%d}}}";
-    importLines("unsigned", ALL_EVENTS, event.formatted(-1, -1), event.formatted(1, Long.MIN_VALUE), event.formatted(2, 7));
+    importLines(
+        "unsigned",
+        ALL_EVENTS,
+        event.formatted(-1, -1),
+        event.formatted(1, Long.MIN_VALUE),
+        event.formatted(2, 7));
     assertThat(readColumn("unsigned", "id")).containsExactly("-1", "1", "2");
-    assertThat(readColumn("unsigned", "value")).containsExactly("18446744073709551615", "9223372036854775808", "7");
+    assertThat(readColumn("unsigned", "value"))
+        .containsExactly("18446744073709551615", "9223372036854775808", "7");
 
     createTable("signed", new ArrowType.Int(64, true));
     assertThatThrownBy(() -> importLines("signed", ALL_EVENTS, event.formatted(1, -1)))
-        .hasMessageContainingAll("line=1 column=value value='18446744073709551615'", "out of range");
+        .hasMessageContainingAll(
+            "line=1 column=value value='18446744073709551615'", "out of range");
   }
 
   @Test

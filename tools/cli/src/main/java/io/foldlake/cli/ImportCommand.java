@@ -112,7 +112,8 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--quote",
       paramLabel = "STYLE",
-      description = "double, or none for CSV whose quotes are text. Default: double, unless the file fits both.")
+      description =
+          "double, or none for CSV whose quotes are text. Default: double, unless the file fits both.")
   ImportOptions.@Nullable Quote quote;
 
   @Option(
@@ -134,7 +135,8 @@ final class ImportCommand extends ClientCommand {
       names = "--timestamp-unit",
       split = ",",
       paramLabel = "[COLUMN=]UNIT",
-      description = "s, ms, us or ns, for timestamps that change events without a schema have as numbers.")
+      description =
+          "s, ms, us or ns, for timestamps that change events without a schema have as numbers.")
   List<String> timestampUnits = new ArrayList<>();
 
   @Option(
@@ -207,7 +209,8 @@ final class ImportCommand extends ClientCommand {
             ambiguousNullAction,
             reappliesEvents,
             missingKeyAction,
-            placeholder, DebeziumOptions.parseTimestampUnits(timestampUnits));
+            placeholder,
+            DebeziumOptions.parseTimestampUnits(timestampUnits));
     if (!isDebezium
         && (file.equals(ImportOptions.STANDARD_INPUT)
             || !debezium.equals(new DebeziumOptions(List.of(), null)))) {

@@ -18,8 +18,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The quoting of exported CSV. An export that has {@link SpreadsheetText} escapes, or a value of several lines, marks itself by
- * quoting exactly one column name that needs no quotes, which changes nothing for a CSV parser.
+ * The quoting of exported CSV. An export that has {@link SpreadsheetText} escapes, or a value of
+ * several lines, marks itself by quoting exactly one column name that needs no quotes, which
+ * changes nothing for a CSV parser.
  */
 public final class CsvExportFormat {
   /** The fields of a file whose leading apostrophes are known to be escapes. */

@@ -1,14 +1,14 @@
 package io.foldlake.transfer.csv;
 
-import io.foldlake.transfer.options.ImportOptions.Quote;
-import java.nio.CharBuffer;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.options.ImportOptions.Quote;
 import io.foldlake.transfer.text.TextRecord;
 import java.io.CharArrayReader;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,11 +34,17 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
 
     MalformedRowException(long lineNumber, @Nullable String reason) {
       super(
-          ErrorCode.INVALID_ARGUMENT, "line=%d is not valid CSV: %s; if the file's quotes are text, give --quote none".formatted(lineNumber, reason));
+          ErrorCode.INVALID_ARGUMENT,
+          "line=%d is not valid CSV: %s; if the file's quotes are text, give --quote none"
+              .formatted(lineNumber, reason));
     }
   }
 
-  private CsvRowParser(long firstLineNumber, boolean isPadded, Unescaper unescaper, @Nullable QuoteAmbiguity ambiguity) {
+  private CsvRowParser(
+      long firstLineNumber,
+      boolean isPadded,
+      Unescaper unescaper,
+      @Nullable QuoteAmbiguity ambiguity) {
     this.ambiguity = ambiguity;
     this.unescaper = unescaper;
     this.firstLineNumber = firstLineNumber;
@@ -53,7 +59,12 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
    * @param ambiguity checks each quoted field, unless it is null
    */
   static List<TextRecord> parseRows(
-      CsvSplitter.Text text, char delimiter, Quote quote, boolean isPadded, Unescaper unescaper, @Nullable QuoteAmbiguity ambiguity) {
+      CsvSplitter.Text text,
+      char delimiter,
+      Quote quote,
+      boolean isPadded,
+      Unescaper unescaper,
+      @Nullable QuoteAmbiguity ambiguity) {
     var parser = new CsvRowParser(text.lineNumber(), isPadded, unescaper, ambiguity);
     List<TextRecord> records = new ArrayList<>();
     try {
@@ -91,7 +102,9 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
   @Override
   protected void handleField(
       int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
-    if (isQuoted && ambiguity != null && !UnclosedQuoteGuard.isUnclosedField(buffer, offset, length)) {
+    if (isQuoted
+        && ambiguity != null
+        && !UnclosedQuoteGuard.isUnclosedField(buffer, offset, length)) {
       ambiguity.checkField(fieldIndex, CharBuffer.wrap(buffer, offset, length), lineNumber);
     }
     int start = offset;

@@ -1,31 +1,31 @@
 package io.foldlake.transfer.csv;
 
-import io.foldlake.transfer.options.ImportOptions.Quote;
-import io.foldlake.transfer.csv.QuoteAmbiguity.UnquotedReading;
-import io.foldlake.transfer.value.ValueParser;
-import java.util.BitSet;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.commit.ColumnNames;
 import io.foldlake.transfer.csv.CsvExportFormat.EscapedFields;
+import io.foldlake.transfer.csv.QuoteAmbiguity.UnquotedReading;
 import io.foldlake.transfer.options.ImportOptions;
 import io.foldlake.transfer.options.ImportOptions.Delimiter;
 import io.foldlake.transfer.options.ImportOptions.LeadingApostrophe;
+import io.foldlake.transfer.options.ImportOptions.Quote;
 import io.foldlake.transfer.text.TextFile;
 import io.foldlake.transfer.text.TextRecord;
 import io.foldlake.transfer.text.TextSource;
+import io.foldlake.transfer.value.ValueParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,8 @@ public final class CsvSource implements TextSource {
       }
       if (options.quote() == null && !best.hasQuotedName()) {
         CsvSource quoted = best;
-        best.ambiguity = new QuoteAmbiguity(best.delimiter, () -> quoted.readUnquoted(options, keyNames));
+        best.ambiguity =
+            new QuoteAmbiguity(best.delimiter, () -> quoted.readUnquoted(options, keyNames));
       }
       sources.remove(best);
       return best;
@@ -153,7 +154,8 @@ public final class CsvSource implements TextSource {
   }
 
   private List<TextRecord> parseRawRows(CsvSplitter.Text text, boolean dropsSpaces) {
-    return CsvRowParser.parseRows(text, delimiter, quote, dropsSpaces, (field, _, _) -> field, null);
+    return CsvRowParser.parseRows(
+        text, delimiter, quote, dropsSpaces, (field, _, _) -> field, null);
   }
 
   /** A quoted column name shows that the file's writer quotes. */
@@ -165,14 +167,16 @@ public final class CsvSource implements TextSource {
    * Reads the file again without quoting. Where quoting is usual, a key that is no integer among
    * integers is the continuation of a value.
    */
-  private UnquotedReading readUnquoted(ImportOptions options, List<String> keyNames) throws IOException {
+  private UnquotedReading readUnquoted(ImportOptions options, List<String> keyNames)
+      throws IOException {
     BitSet unquotedFields = new BitSet();
     Set<Boolean> keyKinds = new HashSet<>();
     try (CsvSource source = new CsvSource(options, delimiter, Quote.NONE)) {
       if (!source.readHeader(keyNames, row -> row.headerLineNumber == headerLineNumber)) {
         return new UnquotedReading(false, unquotedFields);
       }
-      for (CsvSplitter.Text text; (text = source.splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
+      for (CsvSplitter.Text text;
+          (text = source.splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
         for (TextRecord record : source.parseRawRows(text, isPadded)) {
           if (isBlankRow(record)) {
             continue;
@@ -293,8 +297,7 @@ public final class CsvSource implements TextSource {
   private @Nullable TextRecord readHeaderCandidate() throws IOException {
     for (CsvSplitter.Text text; (text = splitter.readRows(1, true)) != null; ) {
       String line = new String(text.characters());
-      for (TextRecord record :
-          parseRawRows(text, line.contains(delimiter + " "))) {
+      for (TextRecord record : parseRawRows(text, line.contains(delimiter + " "))) {
         if (!record.getText().isBlank()) {
           headerLine = line;
           long paddedCount = countPaddedDelimiters(line);
@@ -327,7 +330,8 @@ public final class CsvSource implements TextSource {
     return text == null
         ? null
         : () ->
-            CsvRowParser.parseRows(text, delimiter, quote, isPadded, this::unescapeField, ambiguity).stream()
+            CsvRowParser.parseRows(text, delimiter, quote, isPadded, this::unescapeField, ambiguity)
+                .stream()
                 .filter(record -> !isBlankRow(record))
                 .map(this::selectNamedFields)
                 .toList();

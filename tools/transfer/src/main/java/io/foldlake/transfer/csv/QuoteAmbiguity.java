@@ -58,7 +58,8 @@ final class QuoteAmbiguity {
     String text = value.toString();
     return text.isEmpty()
         || text.strip().length() < text.length()
-        || text.chars().anyMatch(character -> character == delimiter || "\",;".indexOf(character) >= 0);
+        || text.chars()
+            .anyMatch(character -> character == delimiter || "\",;".indexOf(character) >= 0);
   }
 
   private boolean hasUnquotedValues(int fieldIndex) {

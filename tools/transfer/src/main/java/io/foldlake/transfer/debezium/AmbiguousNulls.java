@@ -1,7 +1,7 @@
 package io.foldlake.transfer.debezium;
 
-import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -26,7 +26,8 @@ final class AmbiguousNulls {
   private static final int MAX_INLINE_BIT_COUNT = 128;
 
   private static final Pattern NUMBER = Pattern.compile("-?\\d++(\\.\\d++)?([eE][+-]?\\d{1,3})?");
-  private static final Pattern DOUBLE = Pattern.compile("-?(\\d++\\.\\d++([eE][+-]?\\d++)?|Infinity)");
+  private static final Pattern DOUBLE =
+      Pattern.compile("-?(\\d++\\.\\d++([eE][+-]?\\d++)?|Infinity)");
   private static final Pattern DECIMAL = Pattern.compile("-?\\d++(\\.\\d++)?");
   private static final Pattern BASE64 = Pattern.compile("[\\w+/-]++={0,2}");
 
@@ -59,7 +60,10 @@ final class AmbiguousNulls {
           case ArrowType.FloatingPoint _ -> mode == null;
           case ArrowType.Decimal _ -> value.isNumber() || mode == DecimalMode.PRECISE;
           case ArrowType.Binary _ -> value.isValueNode();
-          case ArrowType.Utf8 _ -> value.isTextual() ? isBase64(value.asText()) && CONNECT_BYTES.matcher(value.asText()).matches() : value.isFloatingPointNumber();
+          case ArrowType.Utf8 _ ->
+              value.isTextual()
+                  ? isBase64(value.asText()) && CONNECT_BYTES.matcher(value.asText()).matches()
+                  : value.isFloatingPointNumber();
           default -> false;
         };
   }
@@ -89,13 +93,15 @@ final class AmbiguousNulls {
    * Returns whether {@code field} can be a {@code numeric} under {@code
    * decimal.handling.mode=double}. Its stored value is rounded, and does not show its size.
    */
-  static boolean canBeRoundedNumeric(DebeziumEvent event, String field, JsonNode value, String stored, ArrowType type) {
+  static boolean canBeRoundedNumeric(
+      DebeziumEvent event, String field, JsonNode value, String stored, ArrowType type) {
     JsonNode schema = event.fields().get(field);
     if (schema == null) {
       return switch (type) {
         case ArrowType.FloatingPoint _ -> true;
         case ArrowType.Decimal _ -> value.isNull() || value.isFloatingPointNumber();
-        case ArrowType.Utf8 _ -> (value.isNull() || value.isFloatingPointNumber()) && DOUBLE.matcher(stored).matches();
+        case ArrowType.Utf8 _ ->
+            (value.isNull() || value.isFloatingPointNumber()) && DOUBLE.matcher(stored).matches();
         default -> false;
       };
     }

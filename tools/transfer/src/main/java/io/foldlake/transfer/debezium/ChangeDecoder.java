@@ -1,22 +1,22 @@
 package io.foldlake.transfer.debezium;
 
-import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
-import java.util.Objects;
-import java.util.HashMap;
-import org.apache.arrow.vector.types.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.commit.ColumnNames;
 import io.foldlake.transfer.debezium.DebeziumChange.Kind;
 import io.foldlake.transfer.options.DebeziumOptions;
+import io.foldlake.transfer.options.DebeziumOptions.DecimalMode;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
@@ -38,18 +38,25 @@ final class ChangeDecoder {
     columnNames = columns.stream().map(Field::getName).toList();
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
     Map<String, TimeUnit> units = new HashMap<>();
-    options.timestampUnits().forEach((name, unit) ->
-        units.put(
-            name.equals(DebeziumOptions.OTHER_COLUMNS)
-                ? name
-                : ColumnNames.findName(name, columnNames)
-                    .orElseThrow(() ->
-                        FoldlakeException.invalidArgument(
-                            "--timestamp-unit names column=%s, which is not among the table's columns=%s", name, columnNames)),
-            unit));
+    options
+        .timestampUnits()
+        .forEach((name, unit) ->
+            units.put(
+                name.equals(DebeziumOptions.OTHER_COLUMNS)
+                    ? name
+                    : ColumnNames.findName(name, columnNames)
+                        .orElseThrow(() ->
+                            FoldlakeException.invalidArgument(
+                                "--timestamp-unit names column=%s, which is not among the table's columns=%s",
+                                name, columnNames)),
+                unit));
     decoders =
         columns.stream()
-            .map(column -> new DebeziumValues(column, options, units.getOrDefault(column.getName(), units.get(DebeziumOptions.OTHER_COLUMNS))))
+            .map(column ->
+                new DebeziumValues(
+                    column,
+                    options,
+                    units.getOrDefault(column.getName(), units.get(DebeziumOptions.OTHER_COLUMNS))))
             .toList();
     placeholders = new Placeholders(options.placeholder());
     decimalMode = options.decimalMode();
@@ -109,7 +116,10 @@ final class ChangeDecoder {
       } else if (kind != Kind.DELETE || isKeyColumn(index)) {
         values[index] = decodeValue(event, field, index);
       }
-      if (canLackValues && !unavailableColumns.get(index) && canBeAbsent(event, kind, field, index) && !isKeyColumn(index)) {
+      if (canLackValues
+          && !unavailableColumns.get(index)
+          && canBeAbsent(event, kind, field, index)
+          && !isKeyColumn(index)) {
         absentFields.add(name);
       }
     }
@@ -124,7 +134,8 @@ final class ChangeDecoder {
     JsonNode schema = event.fields().get(field.getKey());
     if (schema == null && !field.getValue().isNull()) {
       return (kind == Kind.DELETE || !event.before().isObject())
-          && AmbiguousNulls.canBeDefault(field.getValue(), columns.get(index).getType(), decimalMode);
+          && AmbiguousNulls.canBeDefault(
+              field.getValue(), columns.get(index).getType(), decimalMode);
     }
     return AmbiguousNulls.canBeAbsent(field.getValue(), schema)
         && AmbiguousNulls.canBeAbsent(event.before().path(field.getKey()), schema);
@@ -179,9 +190,11 @@ final class ChangeDecoder {
             : AmbiguousNulls.canLackPlaceholder(stored, change.event().fields().get(field), type));
   }
 
-  private boolean canBeRoundedNumeric(DebeziumChange change, String field, String stored, ArrowType type) {
+  private boolean canBeRoundedNumeric(
+      DebeziumChange change, String field, String stored, ArrowType type) {
     return decimalMode == null
-        && AmbiguousNulls.canBeRoundedNumeric(change.event(), field, getImage(change).path(field), stored, type);
+        && AmbiguousNulls.canBeRoundedNumeric(
+            change.event(), field, getImage(change).path(field), stored, type);
   }
 
   private static boolean hasValueWithoutSchema(DebeziumChange change, String field) {
@@ -192,7 +205,8 @@ final class ChangeDecoder {
    * Returns those of {@code ambiguousColumns} whose source type or default the event does not
    * identify. Ignoring their values would discard ordinary changes.
    */
-  BitSet selectUnidentifiedColumns(DebeziumChange change, BitSet ambiguousColumns, @Nullable String[] oldRow) {
+  BitSet selectUnidentifiedColumns(
+      DebeziumChange change, BitSet ambiguousColumns, @Nullable String[] oldRow) {
     BitSet selectedColumns = new BitSet();
     for (String field : change.absentFields()) {
       int index = findColumnIndex(field, change.event().lineNumber());
@@ -200,7 +214,11 @@ final class ChangeDecoder {
           index,
           ambiguousColumns.get(index)
               && (hasValueWithoutSchema(change, field)
-                  || canBeRoundedNumeric(change, field, Objects.requireNonNull(oldRow[index]), columns.get(index).getType())));
+                  || canBeRoundedNumeric(
+                      change,
+                      field,
+                      Objects.requireNonNull(oldRow[index]),
+                      columns.get(index).getType())));
     }
     return selectedColumns;
   }

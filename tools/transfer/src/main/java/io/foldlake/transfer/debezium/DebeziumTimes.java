@@ -1,6 +1,5 @@
 package io.foldlake.transfer.debezium;
 
-import java.util.Objects;
 import static io.foldlake.transfer.debezium.DebeziumTypes.CONNECT;
 import static io.foldlake.transfer.debezium.DebeziumTypes.TIME;
 
@@ -13,6 +12,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;

@@ -54,7 +54,10 @@ public final class DebeziumTypes {
           new ArrowType.Timestamp(chooseUnit(field, events), "UTC");
       case CONNECT + "Time", TIME + "Time", TIME + "MicroTime", TIME + "NanoTime" ->
           ArrowType.Utf8.INSTANCE;
-      default -> isUnsignedLong(field) ? new ArrowType.Decimal(UINT64_PRECISION, 0, 128) : getPhysicalType(field.path("type").asText());
+      default ->
+          isUnsignedLong(field)
+              ? new ArrowType.Decimal(UINT64_PRECISION, 0, 128)
+              : getPhysicalType(field.path("type").asText());
     };
   }
 

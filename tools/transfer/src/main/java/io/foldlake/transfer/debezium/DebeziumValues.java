@@ -1,6 +1,5 @@
 package io.foldlake.transfer.debezium;
 
-import org.apache.arrow.vector.types.TimeUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.regex.Pattern;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,11 @@ final class DebeziumValues {
     if (value.isTextual()) {
       return decodeText(value.asText(), field, typeName);
     }
-    if (value.isIntegralNumber() && value.canConvertToLong() && value.asLong() < 0 && field != null && DebeziumTypes.isUnsignedLong(field)) {
+    if (value.isIntegralNumber()
+        && value.canConvertToLong()
+        && value.asLong() < 0
+        && field != null
+        && DebeziumTypes.isUnsignedLong(field)) {
       return Long.toUnsignedString(value.asLong());
     }
     if (value.isIntegralNumber() && value.canConvertToLong() && !(type instanceof ArrowType.Int)) {

@@ -84,7 +84,8 @@ record ImportPosition(
             stored.insertMask(),
             0,
             stored.hasChangeAfterReads(),
-            stored.maxOffset(), stored.offsetResetMillis()));
+            stored.maxOffset(),
+            stored.offsetResetMillis()));
   }
 
   /** Reads every version. Throws INVALID_ARGUMENT. */

@@ -1,10 +1,10 @@
 package io.foldlake.transfer.options;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.apache.arrow.vector.types.TimeUnit;
 import io.foldlake.common.FoldlakeException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,8 @@ public record DebeziumOptions(
         ambiguousNullAction,
         false,
         null,
-        DEFAULT_PLACEHOLDER, Map.of());
+        DEFAULT_PLACEHOLDER,
+        Map.of());
   }
 
   public DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
@@ -67,7 +68,9 @@ public record DebeziumOptions(
             case "ms" -> TimeUnit.MILLISECOND;
             case "us" -> TimeUnit.MICROSECOND;
             case "ns" -> TimeUnit.NANOSECOND;
-            default -> throw FoldlakeException.invalidArgument("timestamp_unit=%s must end with s, ms, us or ns", value);
+            default ->
+                throw FoldlakeException.invalidArgument(
+                    "timestamp_unit=%s must end with s, ms, us or ns", value);
           });
     }
     return units;

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zoneName the writer's time zone, if the footer names it
  */
-record LegacyCalendar(boolean hasDates, boolean hasTimestamps, boolean hasInt96, @Nullable String zoneName) {
+record LegacyCalendar(
+    boolean hasDates, boolean hasTimestamps, boolean hasInt96, @Nullable String zoneName) {
   private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
   private static final LocalDateTime FIRST_COMMON_TIME = LocalDate.of(1900, 1, 1).atStartOfDay();
 

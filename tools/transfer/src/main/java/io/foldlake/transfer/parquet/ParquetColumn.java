@@ -202,7 +202,8 @@ final class ParquetColumn {
           "row=%d column=%s value='%.80s' is not a valid %s: %s",
           precedingRowCount + row + 1,
           column.name(),
-          conversion == Conversion.LOCAL_TIME || column.logicalType() instanceof LogicalType.TimestampType
+          conversion == Conversion.LOCAL_TIME
+                  || column.logicalType() instanceof LogicalType.TimestampType
               ? readLocalTimes(reader).apply(row)
               : readTexts(reader).apply(row),
           vectorType,
@@ -291,7 +292,9 @@ final class ParquetColumn {
       var fileType = new ArrowType.Timestamp(convertUnit(type.unit()), null);
       return row ->
           Timestamps.encodeTimestamp(
-              calendar.convertTime(Timestamps.decodeTimestamp(values[row], fileType.getUnit())), null, fileType);
+              calendar.convertTime(Timestamps.decodeTimestamp(values[row], fileType.getUnit())),
+              null,
+              fileType);
     }
     return row -> values[row];
   }

@@ -135,7 +135,8 @@ final class ParquetField {
    *
    * @param checkLeaf receives each column with its type in the table
    */
-  Field bindField(Field tableField, LegacyCalendar calendar, BiConsumer<ColumnSchema, ArrowType> checkLeaf) {
+  Field bindField(
+      Field tableField, LegacyCalendar calendar, BiConsumer<ColumnSchema, ArrowType> checkLeaf) {
     if (children.isEmpty()) {
       if (!tableField.getChildren().isEmpty()) {
         return bindLeaf(tableField.getName(), ParquetColumn.getColumnType(leaf), calendar);
@@ -151,7 +152,8 @@ final class ParquetField {
                   .filter(field -> field.getName().equals(child.name))
                   .findFirst()
                   .orElseGet(() -> child.inferField(ParquetColumn::getColumnType)),
-              calendar, checkLeaf));
+              calendar,
+              checkLeaf));
     }
     return createField(tableField.getName(), groupType, fields);
   }

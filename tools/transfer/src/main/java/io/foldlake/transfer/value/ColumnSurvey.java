@@ -165,7 +165,7 @@ public final class ColumnSurvey {
     return hasGivenMark
         || ((hasQuantityForm || (hasPlainInteger && !hasLikelyCode))
             && (!hasDottedGroups || canGroupDigitsByDot || hasComma)
- && !versionSpellings.canMergeVersions());
+            && !versionSpellings.canMergeVersions());
   }
 
   private boolean canMergeKeys(Set<? extends Enum<?>> conventions) {

@@ -28,7 +28,8 @@ final class VersionSpellings {
     if (!hasQuantity) {
       String fraction = version.group(2);
       valuesByLength[fraction.length() - 1].set(
-          Integer.parseInt(version.group(1) + fraction + "0".repeat(MAX_FRACTION_LENGTH - fraction.length())));
+          Integer.parseInt(
+              version.group(1) + fraction + "0".repeat(MAX_FRACTION_LENGTH - fraction.length())));
     }
   }
 

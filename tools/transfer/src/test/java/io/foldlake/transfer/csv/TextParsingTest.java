@@ -287,13 +287,16 @@ class TextParsingTest {
         "id\ttitle\n1\t\"Heroes\"\n2\tLow\n"
       })
   void refusesQuotesThatCanBeText(String content) {
-    assertThatThrownBy(() -> readCsvColumn(content)).hasMessageContainingAll("line=2", "--quote double or none");
+    assertThatThrownBy(() -> readCsvColumn(content))
+        .hasMessageContainingAll("line=2", "--quote double or none");
   }
 
   @Test
   void readsTheQuotesOfSpreadsheetsAndCsvWriters() throws IOException {
-    assertThat(readCsvColumn("id,address\n1,\"Quay 1\nCork, Ireland\"\n")).containsExactly("Quay 1\nCork, Ireland");
-    assertThat(readCsvColumn("id\tnote\n1\t\"a\nb\"\n2\t\"c\"\n3\td\n")).containsExactly("a\nb", "c", "d");
+    assertThat(readCsvColumn("id,address\n1,\"Quay 1\nCork, Ireland\"\n"))
+        .containsExactly("Quay 1\nCork, Ireland");
+    assertThat(readCsvColumn("id\tnote\n1\t\"a\nb\"\n2\t\"c\"\n3\td\n"))
+        .containsExactly("a\nb", "c", "d");
     assertThat(readCsvColumn("id\tnote\n1\t\"a, b\"\n2\t\"5\"\" disk\"\n3\t\"\"\n4\td\n"))
         .containsExactly("a, b", "5\" disk", "", "d");
     assertThat(readCsvColumn("id\tnote\n1\t\"a\"\n2\t\"b\"\n")).containsExactly("a", "b");
@@ -302,9 +305,11 @@ class TextParsingTest {
 
   @Test
   void keepsVersionsAsStringsIfTwoWouldBeOneNumber() throws IOException {
-    assertThat(readCsvColumn("id,version\n1,1.1\n2,2\n3,1.10\n")).containsExactly("1.1", "2", "1.10");
+    assertThat(readCsvColumn("id,version\n1,1.1\n2,2\n3,1.10\n"))
+        .containsExactly("1.1", "2", "1.10");
     assertThat(readCsvColumn("id,price\n1,1.1\n2,2.05\n3,1.10\n")).containsExactly(1.1, 2.05, 1.1);
-    assertThat(readCsvColumn("id,price\n1,1.5\n2,2\n3,2.0\n4,3.10\n")).containsExactly(1.5, 2.0, 2.0, 3.1);
+    assertThat(readCsvColumn("id,price\n1,1.5\n2,2\n3,2.0\n4,3.10\n"))
+        .containsExactly(1.5, 2.0, 2.0, 3.1);
   }
 
   @Test

@@ -38,7 +38,8 @@ class ImportPositionTest {
                 Long.MIN_VALUE,
                 Long.MIN_VALUE,
                 false,
-                "9".repeat(LogOffsets.MAX_LENGTH), timeMillis));
+                "9".repeat(LogOffsets.MAX_LENGTH),
+                timeMillis));
     assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
     assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
   }
