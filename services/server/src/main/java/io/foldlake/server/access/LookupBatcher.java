@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupBatcher {
   private static final int MAX_BATCH_KEY_COUNT = 16_384;
+
+  /** Combining requests for more rows than this saves nothing, and multiplies their peak. */
+  private static final long MAX_BATCH_ROW_BYTES = 4 << 20;
+
   static final int SMALL_BATCH_KEY_COUNT = 256;
   private static final int MAX_CONCURRENCY = 16;
   private static final long MIN_PAUSE_NANOS = 250_000;
@@ -226,7 +230,14 @@ final class LookupBatcher {
     batch.forEach(request -> keyBatches.add(request.keyRows()));
     RowBatch keyRows = RowBatch.concatenateBatches(keyBatches);
     long startNanos = scheduler.getNanoTime();
-    LateLookups.Replies replies = findRows(snapshots.resolveSnapshot(selector), keyRows, batch);
+    LookupSnapshot snapshot = snapshots.resolveSnapshot(selector);
+    if (batch.size() > 1
+        && snapshot.versions().meanRowBytes() * keyRows.rowCount() > MAX_BATCH_ROW_BYTES) {
+      // The caller divides the batch, so no request gets this error.
+      throw FoldlakeException.limitExceeded(
+          "the combined lookups exceed max_batch_row_bytes=%d", MAX_BATCH_ROW_BYTES);
+    }
+    LateLookups.Replies replies = findRows(snapshot, keyRows, batch);
     if (keyRows.rowCount() < SMALL_BATCH_KEY_COUNT) {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }

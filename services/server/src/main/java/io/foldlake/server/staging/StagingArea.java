@@ -40,6 +40,7 @@ public final class StagingArea {
   static final int COLUMN_OVERHEAD_BYTES = 96;
 
   private static final Logger LOG = LoggerFactory.getLogger(StagingArea.class);
+  private static final long MIN_WAITING_LIMIT_BYTES = 48 << 20;
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
   /** A commit that has waited this long for memory spills the commits that are still arriving. */
@@ -47,6 +48,7 @@ public final class StagingArea {
 
   private static final long MAX_INLINE_FETCH_BYTES = 4 << 20;
 
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final Scheduler scheduler;
   private final Disk disk;
   private final ServerSettings settings;
@@ -186,6 +188,23 @@ public final class StagingArea {
   }
 
   void reserveMemory(long sizeBytes) {
+    // The decoded batch of a waiting commit is on the heap, and no other budget counts it.
+    long maxWaitingBytes = Math.max(settings.stagingBytes(), MIN_WAITING_LIMIT_BYTES);
+    long otherBytes = waitingBytes.getAndAdd(sizeBytes);
+    try {
+      if (otherBytes > 0 && otherBytes + sizeBytes > maxWaitingBytes) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the gateway's staging memory of limit=%d bytes is full, and waiting_bytes=%d wait for it"
+                .formatted(settings.stagingBytes(), otherBytes));
+      }
+      awaitMemory(sizeBytes);
+    } finally {
+      waitingBytes.addAndGet(-sizeBytes);
+    }
+  }
+
+  private void awaitMemory(long sizeBytes) {
     long deadlineNanos = scheduler.getNanoTime() + MEMORY_TIMEOUT.toNanos();
     long spillNanos = scheduler.getNanoTime() + SPILL_DELAY.toNanos();
     while (true) {
