@@ -1,0 +1,25 @@
+# K40: the paths outside the heap budgets that no tester had shown
+
+**Found by** a design review of 0.2.0, which read the code after STOP-23 to STOP-30. It listed eleven paths, and found that the budgets add up to 156% of the heap.
+
+| Path | Result |
+|---|---|
+| `changes()` in SQL decodes the nulls of added columns for a whole batch | Shown: 32,000 rows and 1,023 added columns end a `768m` node of 0.2.0; 100,000 rows in smaller batches did not. It now divides the batch as streams do. `test_queries_changes_from_before_many_added_columns` |
+| A merge holds a page of each column for every run | Shown: 56 commits of 1,000 columns in 16 buckets end that node; 44 in one bucket did not. A reader drops its pages at the end of its slice, and after each batch if those of all runs exceed an eighth of the heap, which costs repeated reads. `test_merges_many_runs_of_a_wide_table` |
+| Expiry holds the objects of every tag that the floor passes | Not shown. The snapshots that name an object are consecutive, so it now lists only the retained ones before and after each snapshot. `RetentionTest` checks what is deleted; no test checks the memory |
+| `DistributedScan` holds 24 MiB for each scan | Not shown. It is at most a 48th of the heap now. A query can still run several scans |
+| `ScanService` assumes 4 MiB a cursor | Not shown. It reserves the estimate of [STOP-23](scans-exhaust-heap.md) and its bucket states |
+| Position lists are loaded by each reader | Not shown. Loads are shared, and the lists count in a scan's estimate |
+| The Iceberg view loads snapshots and converts files in 64 requests | Not tried. Both now pass the budgets of [STOP-27](open-snapshots-exhaust-heap.md) and [STOP-24](conversions-exhaust-heap.md) |
+| Listings of `ChangeSource`, inventories of objects, the definitions in `TableRegistry`, the read-ahead of `changes()` by key | Not tried, and unchanged |
+
+**Still open: the budgets do not fit into the heap together.** Each kind of work is bounded, but the bounds add up to more than before, since snapshots and conversions now have one.
+The caches and the documented 15 scans at `2g` alone take five sixths of the heap, so a fixed division would have to shrink one of them for every user. What keeps the sum within the heap is still `HeapGovernor`:
+reads and large reservations wait for room in the real heap, and the caches shrink. Its timed grants stay, and transient work below 6 MiB is still bounded only by the number of its threads.
+Counting that work too needs reservations that helper threads inherit; otherwise a `ParallelLoop` waits for memory that its caller holds.
+
+**The seeded test.** `test_heap_stress.py` draws up to 1,024 columns, 4,000 struct fields, 16 levels of nesting, rows of 16 MiB, 4,096 buckets, 64 runs and 40 snapshots, and up to 192 concurrent calls. Seeds 0 to 2, 4, 6, 8 to 10, 16, 45 and 46 passed; 5, 7, 11 and 21 were interrupted with the node running.
+Seed 13 ended the node, with 64 updates and 64 lookups of rows of 3 MiB beside queries. The first guess was `LookupBatcher`, which combined those lookups up to the limit of one result. It now combines at most 4 MiB of rows, but the node still exited.
+The heap dump had 108 MB in 36 decoded batches whose commits waited for staging memory, each below the 6 MiB from which `HeapGuard` counts. `StagingArea` now refuses a commit when the waiting batches are as large as its budget.
+A reservation before the decoding was not chosen: commits that wait for spill space would hold it against the one that must finish first. Without the queries the same load passed, so the seed is the only test.
+Scans of wide tables in 4,096 buckets are slow there, because each slice of a few rows decodes whole pages. The test has one table on one node, and no Iceberg reader.
