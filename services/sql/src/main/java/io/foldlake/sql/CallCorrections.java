@@ -15,14 +15,16 @@ final class CallCorrections {
   /** The first and the second of two middle values, for fewer than 10^15 values. */
   private static final String MIDDLE_FRACTIONS = "[0.5, 0.500000000000001]";
 
+  /** The significant digits of a double. */
+  private static final int MAX_SCALED_DIGITS = 15;
+
   private static final Pattern CALENDAR_PART =
       Pattern.compile(
           "(?i)d|days?|dayofmonth|w|weeks?|mons?|months?|quarters?|y|yrs?|years?|decades?|centur(y|ies)");
 
   private static final Pattern HOUR_PART = Pattern.compile("(?i)h|hrs?|hours?");
 
-  private static final String HOUR_START =
-      ZonedHours.FUNCTION_NAME + "(date_trunc('minute', $1), $2)";
+  private static final String HOUR_START = ZonedHours.FUNCTION_NAME + "($1, $2)";
 
   private final TypedTree tree;
   private final SyntaxTrees trees;
@@ -52,6 +54,7 @@ final class CallCorrections {
       case "approx_quantile" -> limitApproximation(node, arguments);
       case "date_diff", "datediff" -> correctDateDifference(node, arguments);
       case "date_trunc", "datetrunc" -> correctTruncation(node, arguments);
+      case "floor", "ceil", "ceiling", "trunc" -> scaleQuotient(arguments.getFirst());
       case "fill" -> widenInterpolation(node, arguments.getFirst());
       case "histogram", "histogram_exact" -> checkBins(arguments);
       case "strptime", "try_strptime" -> separateFormats(node, arguments);
@@ -188,6 +191,24 @@ final class CallCorrections {
 
   private void wrapExpression(JsonNode expression, String template) {
     SyntaxTrees.replaceExpression(expression, trees.createExpression(template, expression));
+  }
+
+  /** As doubles, 0.3 / 0.1 is below 3. A quotient of whole numbers is rounded only once. */
+  private void scaleQuotient(JsonNode quotient) {
+    if (!SyntaxTrees.getFunctionName(quotient).equals("/")) {
+      return;
+    }
+    List<Operand> operands =
+        SyntaxTrees.listArguments(quotient).stream().map(tree::getOperand).toList();
+    List<String> typeNames = operands.stream().map(Operand::getTypeName).toList();
+    int scale = typeNames.stream().mapToInt(CommonTypes::getScale).max().orElse(0);
+    if (typeNames.stream().allMatch(CommonTypes::isExactNumber)
+        && scale > 0
+        && scale <= MAX_SCALED_DIGITS) {
+      // The product of the double is within a rounding error of the whole number.
+      operands.forEach(
+          operand -> operand.wrapOperand("round(CAST($1 AS DOUBLE) * 1e%d)".formatted(scale)));
+    }
   }
 
   /** DuckDB extrapolates in the type of the values, in which a difference can overflow. */

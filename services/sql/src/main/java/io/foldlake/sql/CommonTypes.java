@@ -348,11 +348,11 @@ final class CommonTypes {
     return DECIMAL.matcher(typeName).matches();
   }
 
-  private static int getScale(String typeName) {
+  static int getScale(String typeName) {
     return isDecimal(typeName) ? SqlTypes.parseTypeName(typeName).scale() : 0;
   }
 
-  private static boolean isExactNumber(String typeName) {
+  static boolean isExactNumber(String typeName) {
     return isDecimal(typeName) || SqlTypes.isInteger(typeName);
   }
 

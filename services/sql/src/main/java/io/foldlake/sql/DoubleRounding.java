@@ -13,9 +13,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Replaces {@code round} of a double. An average or quotient of decimals is a double near the exact
- * value, so DuckDB rounds half of its ties down. These functions round the first 15 significant
- * digits, which are those of PostgreSQL's cast to {@code numeric}.
+ * Replaces {@code round} of a double, and its {@code trunc} to a precision. An average or quotient
+ * of decimals is a double near the exact value, so DuckDB rounds half of its ties down. These
+ * functions round the first 15 significant digits, which are those of PostgreSQL's cast to {@code
+ * numeric}.
  */
 final class DoubleRounding {
   private static final MathContext SIGNIFICANT_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
@@ -43,6 +44,7 @@ final class DoubleRounding {
     var precision = new Parameter("precision", "INTEGER");
     registerOverload(connection, "round", List.of(value), RoundingMode.HALF_UP);
     registerOverload(connection, "round", List.of(value, precision), RoundingMode.HALF_UP);
+    registerOverload(connection, "trunc", List.of(value, precision), RoundingMode.DOWN);
     for (String name : List.of("round_even", "roundbankers")) {
       registerOverload(connection, name, List.of(value, precision), RoundingMode.HALF_EVEN);
     }
@@ -84,7 +86,12 @@ final class DoubleRounding {
         return value;
       }
       double nearest = Math.rint(scaled);
-      if (0.5 - Math.abs(scaled - nearest) > Math.abs(scaled) * TIE_TOLERANCE) {
+      double distance = Math.abs(scaled - nearest);
+      if (mode == RoundingMode.DOWN) {
+        if (distance == 0 || distance > Math.abs(scaled) * TIE_TOLERANCE) {
+          return (scaled < 0 ? Math.ceil(scaled) : Math.floor(scaled)) / EXACT_POWERS_OF_TEN[scale];
+        }
+      } else if (0.5 - distance > Math.abs(scaled) * TIE_TOLERANCE) {
         return nearest / EXACT_POWERS_OF_TEN[scale];
       }
       if (mode == RoundingMode.HALF_UP && isNearestToTie(value, scale)) {

@@ -28,7 +28,7 @@ final class StatementCorrections {
           "(?i)\\b(?:case|coalesce|if|ifnull|least|greatest|lag|lead|values|union|intersect|except"
               + "|(?:list|array)_(?:value|pack)|(?:list_)?(?:median|mad)|(?:quantile|percentile)_cont"
               + "|approx_quantile|date_?diff|range|generate_series|dec|decimal|numeric|try_cast"
-              + "|mod|fill|histogram\\w*|grouping|rollup|cube|row)\\b|\\[|%(?!')|--|/\\*|[\\d.]e[-+]?\\d++\\s*+'"
+              + "|floor|ceil|ceiling|trunc|mod|fill|histogram\\w*|grouping|rollup|cube|row)\\b|\\[|%(?!')|--|/\\*|[\\d.]e[-+]?\\d++\\s*+'"
               + "|\\)\\s*+(?:(?:[<>=!]++|(?:not\\s++)?(?:in|between))\\s*+\\(|is|notnull)");
 
   /** As {@link #CANDIDATE}, outside UTC. */

@@ -21,18 +21,29 @@ final class ZonedHours {
 
   /** Registers the function for all connections of the instance of {@code connection}. */
   static void registerFunction(long connection) {
+    registerOverload(connection, "TIMESTAMPTZ", 1);
+    registerOverload(connection, "TIMESTAMPTZ_NS", 1000);
+  }
+
+  private static void registerOverload(long connection, String typeName, long unitsPerMicro) {
     ScalarFunctions.registerFunction(
         connection,
         FUNCTION_NAME,
-        List.of(new Parameter("instant", "TIMESTAMPTZ"), new Parameter("part", "VARCHAR")),
+        List.of(new Parameter("instant", typeName), new Parameter("part", "VARCHAR")),
         "TIMESTAMPTZ",
-        ScalarFunctions.configureExecution(
-            arguments -> truncateBatch(Batch.openBatch(arguments[0], 1), arguments[1])));
+        ScalarFunctions.configureExecution(arguments ->
+            truncateBatch(Batch.openBatch(arguments[0], 1), arguments[1], unitsPerMicro)));
   }
 
-  private static void truncateBatch(Batch batch, long context) {
+  private static void truncateBatch(Batch batch, long context, long unitsPerMicro) {
     long[] instants = ScalarFunctions.readLongs(batch.arguments()[0], batch.rowCount());
-    Arrays.setAll(instants, row -> batch.isValid(row) ? instants[row] : INFINITY);
+    for (int row = 0; row < instants.length; row++) {
+      if (!batch.isValid(row)) {
+        instants[row] = INFINITY;
+      } else if (Math.abs(instants[row]) != INFINITY) {
+        instants[row] = Math.floorDiv(instants[row], unitsPerMicro);
+      }
+    }
     long[] localTimes =
         ScalarFunctions.castValues(
             DuckDb.getLong("context_get_factory", context), instants, "TIMESTAMPTZ", "TIMESTAMP");

@@ -87,6 +87,8 @@ class StatementCorrectionsTest {
           """
           round(avg(x), 2) FROM (VALUES (10.04), (10.05)) t(x) => 10.05
           round(2.67499999999999e0, 2) => 2.67
+          floor(x / 0.1) + ceil(y / 0.01) FROM (SELECT 0.30 AS x, 0.07 AS y) => 10.0
+          [trunc(avg(x), 2), trunc(-avg(x), precision := 2), trunc(avg(x), 1), trunc(avg(x) * 100, -1)]::VARCHAR FROM (VALUES (1.14), (1.16)) t(x) => [1.15, -1.15, 1.1, 110.0]
           round(0.35 / 0.1) => 4.0
           round_even(2.665e0, precision := 2) => 2.66
           round(123456789012345.67e0, 1) => 1.234567890123457E14

@@ -268,6 +268,8 @@ final class TypedQueryGenerator {
             "%1$s %% nullif(%2$s, 0)",
             "round(%1$s / 8, 2)",
             "round(%1$s / 10, 2)",
+            "trunc(%1$s / 2, 2)",
+            "floor(%1$s / 0.05) + ceil(price / 0.01)",
             "round(%1$s / nullif(i8, 0), 2)",
             "round(100 * price / nullif(%1$s, 0), 1)",
             "round(%1$s, 1) + trunc(%2$s) + ceil(%1$s) + floor(%2$s)",
