@@ -49,5 +49,30 @@ So each pass starts again from the original tree with the last probe's types, un
 
 It also showed that `generate_series` steps to the earlier of two equal local times, and `+` to the later. Both are that local time, so the manual says so, and the generated series start at midnight.
 
+Those runs had 4,800 queries. After their fixes, 4,200 queries agreed with PostgreSQL or were refused, 3,600 of them from new seeds. All 32 refusals were DuckDB's own, for `TIMESTAMP_NS` beside an instant.
+That is short of the 20,000 that we aimed at: four shared cores ran about six a second. PostgreSQL has no nanoseconds, so the generated values have whole microseconds, and lists, structs and maps are not generated.
+
+By reading, we also found that `floor(0.30 / 0.1)` was 2. Directly inside `floor`, `ceil` and `trunc`, both operands are now scaled to whole numbers first.
+
 We also ran 5,417 self-contained queries of DuckDB 2.0.1's own tests on 0.2.0 and on an early state of this change. 44 differed. Most were the intended roundings and refusals; they showed one refusal of `approx_quantile` of zoned times and the rounding of `fill`, both since corrected.
 Three were recursions with `USING KEY` that ran into the timeout of 60 s on loaded cores, one of them on 0.2.0. We did not find out why.
+
+## Cost
+
+One `4g` node on four cores of a shared machine, through the Python client, with 0.2.0 and this change alternating three times. Each figure is the median of a run, in ms. The tables have 100 and 2 million rows, in 20 groups.
+
+| Query | 0.2.0 | Now | On the owners |
+|---|---|---|---|
+| Key lookup | 23, 20, 21 | 16, 15, 18 | |
+| `round(avg(price), 2)`, 100 rows | 43, 30, 38 | 32, 36, 37 | Both |
+| `sum(CASE ...)` and `coalesce`, 100 rows | 41, 29, 32 | 44, 39, 54 | Both |
+| `median(price)`, 100 rows | 24, 17, 26 | 37, 34, 49 | |
+| `round(avg(price), 2)` | 59, 35, 51 | 44, 44, 67 | Both |
+| A sum beside a discounted sum | Refused | 58, 59, 92 | Now |
+| `median(price)` | 96, 61, 94 | 106, 93, 196 | |
+| `round` of a double in each row | 85, 64, 73 | 60, 41, 116 | |
+| A difference of instants, Berlin | 1,054, 958, 1,054 | 152, 125, 200 | Both |
+| `year` of nanoseconds | 40, 50, 57 | 70, 52, 74 | |
+| `date_trunc('hour', ...)`, Berlin | 294, 244, 417 | 520, 584, 695 | Both |
+
+A statement that is probed takes 10 to 20 ms longer, since its schema and its rows are planned apart. The last row converted each instant twice. It now converts it once, which we did not time again.
