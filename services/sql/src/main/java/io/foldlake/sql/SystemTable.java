@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import io.foldlake.common.BucketNumbers;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
@@ -116,13 +117,16 @@ final class SystemTable<T> implements RowSource {
   static RowSource listFiles(String tableId, Snapshot snapshot) {
     record FileSlice(int bucket, long runId, Slice slice) {}
     List<FileSlice> slices = new ArrayList<>();
+    int initialCount = snapshot.getDefinition().getInitialBucketCount();
     for (BucketState bucket : snapshot.getBuckets()) {
+      int initialBucket =
+          BucketNumbers.convertBucket(bucket.bucket(), snapshot.getBuckets().size(), initialCount);
       for (SortedRun run : bucket.runs()) {
-        run.slices()
-            .forEach(slice -> slices.add(new FileSlice(bucket.bucket(), run.runId(), slice)));
+        run.slices().forEach(slice -> slices.add(new FileSlice(initialBucket, run.runId(), slice)));
       }
     }
-    return new SystemTable<>(slices)
+    // The parts of a split bucket share their slices until they are compacted.
+    return new SystemTable<>(slices.stream().distinct().toList())
         .addInteger("bucket", FileSlice::bucket)
         .addInteger("run_id", FileSlice::runId)
         .addString("file", item -> item.slice().file().getName(tableId))

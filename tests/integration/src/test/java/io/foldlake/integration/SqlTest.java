@@ -81,6 +81,21 @@ class SqlTest extends RunningClusterTest {
   }
 
   @Test
+  void listsFilesByTheInitialBucketNumbers() throws SQLException {
+    Table table = createTable("rescaled");
+    commitRows(table, List.of(1, "CREATED", "4.50"), List.of(2, "CREATED", "7.00"));
+    String query = "SELECT DISTINCT bucket FROM files('rescaled') ORDER BY 1";
+    try (Connection connection = openConnection()) {
+      List<String> expectedBuckets = runQuery(connection, query);
+      assertThat(expectedBuckets).hasSize(2);
+      table.rescaleTable(64);
+      assertThat(runQuery(connection, query)).isEqualTo(expectedBuckets);
+    } finally {
+      client.dropTable("rescaled");
+    }
+  }
+
+  @Test
   void readsTableWhoseNameHasFileExtension() throws SQLException {
     try (Connection connection = openConnection()) {
       for (String name : List.of("sales.csv", "sales.parquet", "sales.json.gz")) {
