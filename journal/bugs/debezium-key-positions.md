@@ -1,0 +1,32 @@
+# K2, K73: replays and late events, and an attempt at a position for each key
+
+**Found by** the work on [event rules](debezium-event-rules.md), and listed as known issues.
+
+| Case | Cause | State |
+|---|---|---|
+| A repeated event from before a MySQL failover undoes a later one, with exit code 0 | `--reapply-events` lowers the greatest offset, so the old event looks new | Fixed: the position has the time up to which offsets say nothing. `refusesARepeatedEventFromBeforeAFailover` |
+| A replay undoes a late event, with exit code 0 | The row returns to its value, so the sum of row hashes is 0, as after a complete replay | Open: `keepsOrReportsALateEventThatAReplayUndoes` |
+| A late event in a later import exits with 1, although the rows are right | It equals the start of a replay | Open: `acceptsALateEventInALaterImport` |
+
+The tests are in `DebeziumRedeliveryTest`. The fix costs one number in the position.
+
+## The attempt
+
+The commit "Try a side table of key positions" stores each key's last time and offset in a second table, drops earlier events, and removes the check at the end of the input.
+The next commit reverts it. It has no truncates or deferrable keys, and was not timed. Two tables have no common commit, so both orders were run:
+
+| `DebeziumKeyPositionsTest` | Positions first | Rows first |
+|---|---|---|
+| Late events, and then a replay: both open cases | Right | Right |
+| The import fails before the rows, and is repeated | Wrong | Right |
+| It fails after the rows, and an earlier event is repeated | Right | Wrong |
+| The table is restored, and the events are repeated | Wrong | Wrong |
+
+Each wrong result had no error. I had expected positions first to be safe if an event at the stored position is applied again. It is not: the events before it are dropped,
+and its placeholder then takes a stale TOAST value. A restore does not return the side table with the rows, and a backup would lack it.
+Further state could detect these cases, but it would fall back to the refusals of `ReplayTracker`, which therefore could not be deleted.
+
+## Not tried
+
+The position has to be in the row's own commit, tombstones included. A version column does that, but it is one visible integer that every other writer must supply, and an existing table cannot gain one.
+A hidden version needs a new data format, and support in restores and backups. Nothing here shows that it would fail.
