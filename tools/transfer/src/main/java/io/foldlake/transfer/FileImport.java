@@ -1,5 +1,7 @@
 package io.foldlake.transfer;
 
+import io.foldlake.transfer.debezium.KeyPositions;
+import io.foldlake.transfer.debezium.DebeziumEvent;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
@@ -177,6 +179,7 @@ public final class FileImport {
       throws IOException {
     ValueParser parser = ValueParser.createPlainParser(options.dateOrder(), options.decimalMark());
     EventApplier applier = null;
+    KeyPositions positions = new KeyPositions(client, table);
     for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
       // The first change names the source table, whose position the applier continues from.
       if (applier == null && !events.isEmpty()) {
@@ -192,7 +195,13 @@ public final class FileImport {
       if (applier != null && events.isEmpty()) {
         applier.handleIdleInput();
       } else if (applier != null) {
-        applier.applyEvents(events);
+        List<DebeziumEvent> selected = positions.selectEvents(events);
+        if (!Boolean.getBoolean("foldlake.commitRowsFirst")) {
+          positions.commitPositions();
+        }
+        applier.applyEvents(selected);
+        target.awaitCommits();
+        positions.commitPositions();
       }
       target.checkCommits();
       progress.reportProgress(target.getRowCount(), reader.getFraction());
