@@ -1,7 +1,5 @@
 package io.foldlake.transfer;
 
-import io.foldlake.transfer.debezium.KeyPositions;
-import io.foldlake.transfer.debezium.DebeziumEvent;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
@@ -179,7 +177,6 @@ public final class FileImport {
       throws IOException {
     ValueParser parser = ValueParser.createPlainParser(options.dateOrder(), options.decimalMark());
     EventApplier applier = null;
-    KeyPositions positions = new KeyPositions(client, table);
     for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
       // The first change names the source table, whose position the applier continues from.
       if (applier == null && !events.isEmpty()) {
@@ -195,13 +192,7 @@ public final class FileImport {
       if (applier != null && events.isEmpty()) {
         applier.handleIdleInput();
       } else if (applier != null) {
-        List<DebeziumEvent> selected = positions.selectEvents(events);
-        if (!Boolean.getBoolean("foldlake.commitRowsFirst")) {
-          positions.commitPositions();
-        }
-        applier.applyEvents(selected);
-        target.awaitCommits();
-        positions.commitPositions();
+        applier.applyEvents(events);
       }
       target.checkCommits();
       progress.reportProgress(target.getRowCount(), reader.getFraction());

@@ -77,6 +77,7 @@ public final class EventApplier {
   private @Nullable Delete lastDelete;
 
   private @Nullable DebeziumEvent lastEvent;
+  private long lastLineNumber;
   private long skippedEventCount;
 
   /**
@@ -163,6 +164,7 @@ public final class EventApplier {
     order.checkSkippedEvents();
     unconfirmedValues.checkValues();
     unmatchedHalves.checkHalves();
+    replays.checkInputEnd(lastLineNumber);
   }
 
   /** Returns sentences for the user about skipped events and an unfinished snapshot. */
@@ -185,6 +187,7 @@ public final class EventApplier {
       for (int index = 0; index < decoded.size(); index++) {
         DebeziumEvent event = events.get(index);
         EventPosition position = order.findPosition(event);
+        lastLineNumber = event.lineNumber();
         Delivery delivery = order.classifyEvent(event, position);
         Arrival arrival = replays.classifyEvent(event, position, delivery, decoded.get(index));
         if (order.trySkipEvent(event, position, snapshots.getBarrier(), arrival.isSeen())) {
