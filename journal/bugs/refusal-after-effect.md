@@ -9,4 +9,6 @@
 
 **Fix.** `FoldlakeException.convertAfterEffect` makes them `COMMIT_UNKNOWN` once the first step is done. The command then says that a report was lost, and exits with 1. The rename's new second step uses it too.
 
+An independent test found two more: the recovery's first marker already ends a running former cluster, and a rename beside a rescale gave `TABLE_NOT_FOUND` after a doubling. Both are converted too.
+
 **Tests:** `reportsNoRefusalAfterItHasAddedTables` and `reportsNoRefusalAfterItHasDoubledTheBuckets`.

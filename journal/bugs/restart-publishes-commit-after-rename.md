@@ -13,6 +13,8 @@ After a restart of all nodes, or `cluster recover`, the table had it.
 | Raise the timestamp floor at the rename | A committer that has not heard of the rename writes a manifest with a later time |
 | Raise the term in the coordinator's rename command | Logs of earlier releases would replay to other terms |
 
+An independent test showed the same after a rename whose catalog copy had failed, so the term also ends then. A gateway that crashes between the two steps leaves that window until the rename is repeated.
+
 **Cost.** The first commit after a rename waits for a new committer.
 
 **Test:** `CommitOriginScenarioTest.recoversNoCommitThatARenameHasRefused`.

@@ -4,7 +4,7 @@
 
 **Cause.** With fewer domains than replicas, each node counts as a domain, so two nodes of one machine acknowledged a put.
 
-**Fix.** `DomainSpread`: the copies of a put must span a majority of `replicaCount` real domains, or all that there are. That is the rule of three domains, applied to two.
+**Fix.** `DomainSpread`: the copies of a put must span a majority of the real domains. That is the rule of three domains, applied to two.
 The last upload is left to the missing domain, so that a node that is down costs no fourth upload. Nodes that an operator has removed do not count.
 
 | Option | Loses acknowledged commits | Commits while one domain is down |
@@ -14,6 +14,9 @@ The last upload is left to the missing domain, so that a node that is down costs
 | **Always wait** | No | Refused, until its nodes return or are removed |
 
 **Cost.** That availability. The error names the domain and `cluster remove`. Reads continue. Clusters with one domain, or with three or more, are as before.
+
+An independent test found two regressions in the first version. It required a majority of the replicas, so five replicas in three domains needed all three.
+And pins, with them Iceberg reads, failed for want of their catalog copy; they now continue without it, as on full disks.
 
 The original script keeps the machine paused until ten commits are acknowledged, so it now ends with their refusal. A copy that counts only acknowledged commits, after a pause of 15 s, loses none.
 

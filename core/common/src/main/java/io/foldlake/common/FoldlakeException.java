@@ -36,7 +36,9 @@ public class FoldlakeException extends RuntimeException {
    * nothing has changed, so it becomes COMMIT_UNKNOWN.
    */
   public FoldlakeException convertAfterEffect(String effect) {
-    return code == ErrorCode.BACKPRESSURE || code == ErrorCode.TEMPORARILY_REFUSED
+    return code == ErrorCode.BACKPRESSURE
+            || code == ErrorCode.TEMPORARILY_REFUSED
+            || code == ErrorCode.TABLE_NOT_FOUND
         ? new FoldlakeException(
             ErrorCode.COMMIT_UNKNOWN, effect + ", and then failed: " + detail, this)
         : this;

@@ -34,6 +34,7 @@ import io.foldlake.gateway.scan.ScanSource;
 import io.foldlake.gateway.sql.FlightSqlService;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
+import io.foldlake.server.api.RequestStaleness;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import io.grpc.Metadata;
@@ -199,6 +200,7 @@ final class FlightRouter {
   }
 
   private CallListener runAction(FlightCall call, ByteRange message) {
+    RequestStaleness staleness = context.pausedWrites().trackRequest();
     Flight.Action action = parseProtobuf(Flight.Action.parser(), message);
     if (FlightSqlService.ACTION_NAMES.contains(action.getType())) {
       return sql.runAction(call, action);
@@ -215,7 +217,7 @@ final class FlightRouter {
         JsonRequest.encodeJson(
             READING_ACTION.matcher(action.getType()).matches()
                 ? handler.apply(request)
-                : context.pausedWrites().runAction(() -> handler.apply(request)));
+                : staleness.runAction(() -> handler.apply(request)));
     call.sendProtobuf(Flight.Result.newBuilder().setBody(ByteString.copyFrom(reply)).build());
     return finishCall(call);
   }

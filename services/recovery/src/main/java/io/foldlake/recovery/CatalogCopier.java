@@ -15,6 +15,7 @@ import io.foldlake.recovery.CatalogCopy.Kind;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
+import io.foldlake.storage.MissingDomainException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,10 +56,15 @@ public final class CatalogCopier implements AutoCloseable {
   /** Stores the current state of one table, or for null of the whole catalog. */
   public void storeCopy(@Nullable String tableId) {
     Catalog table = tableId == null ? null : context.coordinator().getCatalog(tableId);
-    if (table == null || needsWholeCopy(table.tables().getFirst())) {
-      var _ = catalogWriter.getValue();
-    } else {
-      var _ = writeCopy(Kind.TABLE, table);
+    try {
+      if (table == null || needsWholeCopy(table.tables().getFirst())) {
+        var _ = catalogWriter.getValue();
+      } else {
+        var _ = writeCopy(Kind.TABLE, table);
+      }
+    } catch (MissingDomainException e) {
+      // As on full disks, the reads that begin with a pin then continue without its copy.
+      throw new FoldlakeException(ErrorCode.BACKPRESSURE, e.getDetail(), e);
     }
   }
 

@@ -80,19 +80,19 @@ public final class CatalogRecovery {
               plan.lostCopyReports().stream(), plan.tables().stream().map(RecoveredTable::report))
           .toList();
     }
-    writeMarkers(plan, false);
-    if (plan.survey().getListing().nodeIds() == null) {
-      // A cluster that shares a store without nodes can have run until it found the marker.
-      if (!plan.clusterIds().isEmpty()) {
-        context.scheduler().sleep(FencedObjectStore.LEASE_EXPIRY_DELAY);
-      }
-      plan = planRecovery(status, allowsMissingNodes);
-    }
     try {
+      writeMarkers(plan, false);
+      if (plan.survey().getListing().nodeIds() == null) {
+        // A cluster that shares a store without nodes can have run until it found the marker.
+        if (!plan.clusterIds().isEmpty()) {
+          context.scheduler().sleep(FencedObjectStore.LEASE_EXPIRY_DELAY);
+        }
+        plan = planRecovery(status, allowsMissingNodes);
+      }
       return applyPlan(plan, allowsMissingNodes);
     } catch (FoldlakeException e) {
       // A repetition does not report the tables that this attempt has recovered or given up.
-      throw e.convertAfterEffect("the recovery has begun to add tables");
+      throw e.convertAfterEffect("the recovery has begun");
     }
   }
 

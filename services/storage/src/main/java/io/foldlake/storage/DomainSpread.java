@@ -9,8 +9,7 @@ import java.util.stream.Collectors;
 
 /**
  * The failure domains that the copies of a put must span in a cluster with fewer domains than
- * replicas: as many as a majority of the replicas, or all. Any copies satisfy it in another
- * cluster.
+ * replicas: a majority of them, so at least two. Any copies satisfy it in another cluster.
  */
 final class DomainSpread {
   private final Map<String, String> domainsByNodeId;
@@ -25,7 +24,7 @@ final class DomainSpread {
         availableDomains.add(domain);
       }
     });
-    requiredCount = Math.min(placement.getMap().replicaCount() / 2 + 1, availableDomains.size());
+    requiredCount = availableDomains.size() / 2 + 1;
   }
 
   boolean isSatisfiedBy(Set<String> holderIds) {

@@ -150,16 +150,7 @@ final class ReplicatedPut {
         break;
       }
       if (pendingUploads.isEmpty()) {
-        throw new FoldlakeException(
-            isDiskFull ? ErrorCode.BACKPRESSURE : ErrorCode.TEMPORARILY_REFUSED,
-            "Cannot store object %s: %s; %s"
-                .formatted(
-                    String.join(", ", content.listNames()),
-                    copyCount < quorumCount
-                        ? "copyCount=%d is less than %d of replicaCount=%d"
-                            .formatted(copyCount, quorumCount, replicaCount)
-                        : spread.describeMissingDomains(collectDomains(false)),
-                    String.join("; ", failures)));
+        throw createFailure(copyCount);
       }
       awaitProgress(HEDGE_DELAY_NANOS);
     }
@@ -168,6 +159,24 @@ final class ReplicatedPut {
       durableMembers.forEach(member -> cluster.requestRepair(member.nodeId(), content.listNames()));
     }
     return true;
+  }
+
+  private FoldlakeException createFailure(int copyCount) {
+    String detail =
+        "Cannot store object %s: %s; %s"
+            .formatted(
+                String.join(", ", content.listNames()),
+                copyCount < quorumCount
+                    ? "copyCount=%d is less than %d of replicaCount=%d"
+                        .formatted(copyCount, quorumCount, replicaCount)
+                    : spread.describeMissingDomains(collectDomains(false)),
+                String.join("; ", failures));
+    if (isDiskFull) {
+      return new FoldlakeException(ErrorCode.BACKPRESSURE, detail);
+    }
+    return copyCount < quorumCount
+        ? new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, detail)
+        : new MissingDomainException(detail);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.foldlake.gateway.call.FlightCall;
 import io.foldlake.gateway.call.FlightData;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
+import io.foldlake.server.api.RequestStaleness;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.util.ArrayList;
@@ -24,9 +25,11 @@ public final class TableCreator implements CallListener {
   private final GatewayContext context;
   private final FlightCall call;
   private final JsonRequest request;
+  private final RequestStaleness staleness;
   private @Nullable List<ArrowField> fields;
 
   public TableCreator(GatewayContext context, FlightCall call, JsonRequest request) {
+    staleness = context.pausedWrites().trackRequest();
     this.context = context;
     this.call = call;
     this.request = request.allowFields("primary_key", "bucket_count", "options", "restored");
@@ -59,6 +62,7 @@ public final class TableCreator implements CallListener {
             request.findLong("bucket_count", 1, TableDefinition.MAX_BUCKET_COUNT),
             (long) TableDefinition.DEFAULT_BUCKET_COUNT);
     TableOptions options = TableOptions.parseOptions(request.getStringMap("options"));
+    staleness.checkRequest();
     context
         .tables()
         .createTable(

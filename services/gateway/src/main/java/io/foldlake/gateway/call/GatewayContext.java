@@ -2,6 +2,7 @@ package io.foldlake.gateway.call;
 
 import io.foldlake.gateway.memory.DirectMemory;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.RequestStaleness;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import java.util.concurrent.Semaphore;
@@ -23,7 +24,8 @@ public record GatewayContext(
 
   public TableHandle openTable(JsonRequest request) {
     TableHandle table = tables.openTable(request.getName("table"), request.findString("table_id"));
-    PausedWriteGuard.checkCurrentAction();
+    // A stale action must not act on a later table of this name.
+    RequestStaleness.getCurrent().checkRequest();
     return table;
   }
 

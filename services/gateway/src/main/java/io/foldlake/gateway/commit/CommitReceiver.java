@@ -18,6 +18,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitConflictException;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.RequestStaleness;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +50,10 @@ public final class CommitReceiver implements CallListener {
   private static final int MAX_INLINE_BYTES = 256 << 10;
 
   private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
+
+  /** More than the receive window and the sockets hold of a call. */
+  private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
   private static final int COPY_OVERHEAD_BYTES = 256;
   private static final String BASE_SNAPSHOT_ID = "base_snapshot_id";
 
@@ -90,6 +94,15 @@ public final class CommitReceiver implements CallListener {
    */
   private @Nullable List<ByteRange> initialMessages;
 
+  /**
+   * Starts at a time when the client cannot have sent the next message yet: at the call's start, or
+   * at least {@link #MAX_BUFFERED_BYTES} before that message. So a pause refuses no long upload.
+   */
+  private RequestStaleness staleness;
+
+  private RequestStaleness nextStaleness;
+  private long bytesSinceNextStaleness;
+
   private boolean isSubmitted;
   private volatile boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
@@ -105,6 +118,9 @@ public final class CommitReceiver implements CallListener {
 
   public CommitReceiver(
       GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
+    pausedWrites = context.pausedWrites();
+    staleness = pausedWrites.trackRequest();
+    nextStaleness = staleness;
     request.allowFields(
         "writer_id",
         "sequence",
@@ -126,7 +142,6 @@ public final class CommitReceiver implements CallListener {
     checkBaseSnapshotId(defaultBaseSnapshotId);
     this.tableName = request.getName("table");
     this.call = call;
-    this.pausedWrites = context.pausedWrites();
     this.isStream = isStream;
     this.isOrdered = request.getFlag("ordered") || isStream;
     TableDefinition definition =
@@ -193,6 +208,7 @@ public final class CommitReceiver implements CallListener {
     if (isInputEnded()) {
       return;
     }
+    advanceStaleness(message.getLength());
     try {
       FlightData data = FlightData.parseMessage(message);
       if (decodeMessage(data)) {
@@ -212,6 +228,16 @@ public final class CommitReceiver implements CallListener {
                   ErrorCode.COMMIT_UNKNOWN,
                   "messages follow {\"commit\": true} and were not applied; use op=commit_stream for several commits")
               : e);
+    }
+  }
+
+  private void advanceStaleness(long messageBytes) {
+    if (bytesSinceNextStaleness >= MAX_BUFFERED_BYTES) {
+      staleness = nextStaleness;
+      nextStaleness = pausedWrites.trackRequest();
+      bytesSinceNextStaleness = 0;
+    } else {
+      bytesSinceNextStaleness += messageBytes;
     }
   }
 
@@ -379,9 +405,8 @@ public final class CommitReceiver implements CallListener {
       commit.setBaseSnapshot(baseSnapshotId);
     }
     if (writerId == null) {
-      BooleanSupplier isStale = pausedWrites.createStalenessCheck();
-      PausedWriteGuard.checkRequest(isStale);
-      commit.withholdRowsWhen(isStale);
+      staleness.checkRequest();
+      commit.withholdRowsWhen(staleness::isStale);
     }
     // The placeholder is queued first, so that an abort sees the commit before it can take effect.
     CompletableFuture<CommitResult> result = new CompletableFuture<>();

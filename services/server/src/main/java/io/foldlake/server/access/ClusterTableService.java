@@ -75,7 +75,23 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableState renameTable(String tableId, String newName, long expectedRenameCount) {
     recovery.prepareRename(newName);
-    return context.coordinator().renameTable(tableId, newName, expectedRenameCount);
+    try {
+      return context.coordinator().renameTable(tableId, newName, expectedRenameCount);
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.COMMIT_UNKNOWN) {
+        // The new name can be in effect, and the caller need not repeat the request.
+        endTermAfterFailure(tableId, e);
+      }
+      throw e;
+    }
+  }
+
+  private void endTermAfterFailure(String tableId, FoldlakeException failure) {
+    try {
+      finishRename(context.coordinator().getTable(tableId));
+    } catch (FoldlakeException e) {
+      failure.addSuppressed(e);
+    }
   }
 
   @Override

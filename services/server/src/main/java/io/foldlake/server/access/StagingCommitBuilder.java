@@ -9,6 +9,7 @@ import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitConflictException;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.RequestStaleness;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
@@ -67,7 +68,12 @@ final class StagingCommitBuilder implements CommitBuilder {
     this.sequence = sequence;
     this.previousStageId = previousStageId;
     beginNanos = target.scheduler().getNanoTime();
+    // The commit of an action, such as a restore. With a writer id, its caller can settle it.
+    RequestStaleness staleness =
+        writerId == null ? RequestStaleness.getCurrent() : RequestStaleness.NEVER;
+    staleness.checkRequest();
     staged = target.stagingArea().beginCommit(definitions.received(), definitions.staged());
+    staged.setStalenessCheck(staleness::isStale);
   }
 
   @Override

@@ -11,13 +11,16 @@ final class InheritanceModel implements TableModel.UpdateListener {
   private final Map<Long, IntSummaryStatistics> omittedNumbersByCommitId;
   private final Map<Long, Origin> originByVersion = new HashMap<>();
 
+  /** What the first read has shown of each {@code uncertainVersion}. All others must agree. */
+  private final Map<Long, Boolean> isClearedByVersion = new HashMap<>();
+
   /**
    * The version that wrote an inherited column.
    *
-   * @param canBeCleared whether a later commit had attempts both with and without the column in
-   *     their schema, so that the history does not tell whether it stored a null
+   * @param uncertainVersion the last later version whose commit had attempts both with and without
+   *     the column in their schema, so that the history does not tell whether it stored a null
    */
-  private record Origin(long version, boolean canBeCleared) {
+  private record Origin(long version, long uncertainVersion) {
     int getColumnNumber() {
       return SchemaClient.getWrittenColumnNumber(version);
     }
@@ -34,7 +37,8 @@ final class InheritanceModel implements TableModel.UpdateListener {
 
   @Override
   public void recordUpdate(long oldVersion, long newVersion) {
-    Origin origin = originByVersion.getOrDefault(oldVersion, new Origin(oldVersion, false));
+    Origin origin =
+        originByVersion.getOrDefault(oldVersion, new Origin(oldVersion, Traffic.ABSENT));
     IntSummaryStatistics omitted = omittedNumbersByCommitId.get(Traffic.getCommitId(newVersion));
     int writtenNumber = SchemaClient.getWrittenColumnNumber(newVersion);
     int minKnownNumber = omitted == null ? writtenNumber : omitted.getMin();
@@ -43,7 +47,8 @@ final class InheritanceModel implements TableModel.UpdateListener {
       originByVersion.put(
           newVersion,
           new Origin(
-              origin.version, origin.canBeCleared || maxKnownNumber >= origin.getColumnNumber()));
+              origin.version,
+              maxKnownNumber >= origin.getColumnNumber() ? newVersion : origin.uncertainVersion));
     }
   }
 
@@ -53,8 +58,13 @@ final class InheritanceModel implements TableModel.UpdateListener {
     if (origin == null || origin.getColumnNumber() != read.columnNumber()) {
       return read.value() == null;
     }
+    boolean isCleared =
+        origin.uncertainVersion != Traffic.ABSENT
+            && isClearedByVersion.computeIfAbsent(
+                origin.uncertainVersion, _ -> read.value() == null);
     return read.value() == null
-        ? origin.canBeCleared
-        : read.value() == SchemaClient.computeValue(read.columnNumber(), origin.version);
+        ? isCleared
+        : !isCleared
+            && read.value() == SchemaClient.computeValue(read.columnNumber(), origin.version);
   }
 }

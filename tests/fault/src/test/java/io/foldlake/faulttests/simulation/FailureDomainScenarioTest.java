@@ -76,6 +76,8 @@ class FailureDomainScenarioTest {
               .hasMessageContainingAll(
                   "TEMPORARILY_REFUSED", "failure_domains=[b]", "cluster remove");
           assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "first"));
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.setPin(tableId, "batch", 1, Duration.ofMinutes(1)));
 
           scenario.callCoordinator(
               (coordinator, _) -> coordinator.removeNode(minority.getNodeId()));
