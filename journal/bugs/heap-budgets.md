@@ -23,3 +23,12 @@ Seed 13 ended the node, with 64 updates and 64 lookups of rows of 3 MiB beside q
 The heap dump had 108 MB in 36 decoded batches whose commits waited for staging memory, each below the 6 MiB from which `HeapGuard` counts. `StagingArea` now refuses a commit when the waiting batches are as large as its budget.
 A reservation before the decoding was not chosen: commits that wait for spill space would hold it against the one that must finish first. Without the queries the same load passed, so the seed is the only test.
 Scans of wide tables in 4,096 buckets are slow there, because each slice of a few rows decodes whole pages. The test has one table on one node, and no Iceberg reader.
+
+**Speed.** One `1g` node, 1.44 million rows of 20 doubles, 0.2.0 and these fixes alternately, on four cores of a machine with a load average near 60. The noise exceeds any difference, so this rules out only a large regression.
+
+| Median in ms, three runs | 0.2.0 | Fixed |
+|---|---|---|
+| Scan | 496, 941, 643 | 556, 720, 634 |
+| Lookup of one key, from Python | 11.5, 13.0, 7.6 | 10.6, 16.1, 14.5 |
+| Lookup of 500 keys | 21.0, 23.8, 14.3 | 21.8, 23.5, 19.4 |
+| Commit of 10 rows | 61, 73, 34 | 57, 77, 73 |
