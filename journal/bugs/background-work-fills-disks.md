@@ -21,6 +21,12 @@ The output of a failed merge or prepare stayed until orphan collection, and the 
 
 In one run each, the other table then had no refusal. All 8,000 rows expired within 15 s, and `compact` failed after 7 s.
 
+## A regression of this fix
+
+A tester of the fix found that the limit also throttled a table in a steady state: one commit for each pass, with a delay that doubled to 5 minutes. A writer of 2 MB/s
+then filled a disk that had between one and two reserves free. A pass may now also delete as many rows as the table has gained since the previous one, and the delay
+does not grow while the table does. `keepsUpWithWritersOnLowDisks` shows it.
+
 ## Alternatives
 
 - Comparing a merge's output with the free space first: the output is unknown before the layout is chosen, and spares take copies from full replicas.

@@ -37,6 +37,8 @@ Clocks that are ahead by X when the cluster starts give exactly the observations
 stop. A cluster that expires rows after a real stop therefore expires them early here, once the clocks have stayed ahead for `row_ttl`. A jump while
 half of the nodes are stopped is stored as such an outage too, once they return with the same error; telling it apart needs a new stored cause.
 `RandomClockScenarioTest.keepsYoungRowsWhileAllClocksStayAheadAfterARestart` is expected to fail.
+A tester of the fix showed that one stopped node of three is enough if the other two clocks jump by amounts that differ by over 1 s, since no majority then agrees
+(`LeaderClockTest.distrustsAJumpOfTwoClocksWhileTheThirdNodeIsStopped`, expected to fail). The fix left to try is a stored cause `UNCONFIRMED_JUMP`, with a new format version.
 
 ## Cost
 

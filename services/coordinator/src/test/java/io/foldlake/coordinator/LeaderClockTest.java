@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -61,6 +62,17 @@ class LeaderClockTest {
     assertThat(clock.getTimeMillis()).isEqualTo(timeMillis);
     assertThat(advanceTime(50, HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
     assertThat(steps.convertToWallTime(timeMillis)).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  @ExpectedToFail("a jump that a minority has observed is stored as an outage")
+  void distrustsAJumpOfTwoClocksWhileTheThirdNodeIsStopped() {
+    advanceTime(50, 0, 0, 0);
+    stoppedNodeCount = 1;
+    advanceTime(8000, HOUR_MILLIS, HOUR_MILLIS + 5000);
+    stoppedNodeCount = 0;
+    advanceTime(50, 0, HOUR_MILLIS, HOUR_MILLIS + 5000);
+    assertThat(steps.computeUnconfirmedJumpMillis()).isEqualTo(steps.getOffsetMillis());
   }
 
   @Test

@@ -50,6 +50,8 @@ final class RowExpirySchedule {
     final RetryDelay retryDelay =
         new RetryDelay(context.scheduler(), FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
 
+    final RowExpiry.Remainder remainder = new RowExpiry.Remainder();
+
     /** The cluster time at which the latest successful part began. */
     long startMillis;
 
@@ -124,7 +126,8 @@ final class RowExpirySchedule {
                   () ->
                       RowExpiry.expirePart(
                           tables.openTable(context.coordinator().getTable(job.tableId)),
-                          environment),
+                          environment,
+                          job.remainder),
                   context.scheduler().getExecutor(WorkClass.BACKGROUND))
               .whenComplete(
                   (isComplete, failure) -> finishPart(job, startMillis, isComplete, failure));
@@ -141,11 +144,16 @@ final class RowExpirySchedule {
     } else {
       LOG.info(
           "the row expiry of tableId={} will run again: {}", job.tableId, failure.getMessage());
+      boolean isBackpressure =
+          failure.getCause() instanceof FoldlakeException cause
+              && cause.getCode() == ErrorCode.BACKPRESSURE;
+      if (isBackpressure && job.remainder.hasGrown()) {
+        // A growing delay would let the table's writers fill the disks.
+        job.retryDelay.recordSuccess();
+      }
       job.retryDelay.recordFailure();
       job.isPostponed =
-          job.retryDelay.getFailureCount() >= REPORTED_FAILURE_COUNT
-              || (failure.getCause() instanceof FoldlakeException cause
-                  && cause.getCode() == ErrorCode.BACKPRESSURE);
+          isBackpressure || job.retryDelay.getFailureCount() >= REPORTED_FAILURE_COUNT;
     }
     job.isQueuedOrRunning = Boolean.FALSE.equals(isComplete);
     if (job.isQueuedOrRunning) {

@@ -52,6 +52,17 @@ public final class RowExpiry {
   public record Environment(
       Scheduler scheduler, Coordinator coordinator, IntConsumer rowCountListener) {}
 
+  /** What successive parts of one table have left. Used by one part at a time. */
+  public static final class Remainder {
+    private long rowCount = Long.MAX_VALUE;
+    private boolean hasGrown;
+
+    /** Returns whether the last part began with more rows than its predecessor had left. */
+    public boolean hasGrown() {
+      return hasGrown;
+    }
+  }
+
   private final TableHandle table;
   private final Environment environment;
   private final Snapshot snapshot;
@@ -61,6 +72,11 @@ public final class RowExpiry {
   /** What the delete of one row reads and writes. */
   private final long rowBytes;
 
+  private final Remainder remainder;
+
+  /** The rows that the table has gained since the previous part. Low disks do not defer them. */
+  private final long addedCount;
+
   private long deletedCount;
   private long uncheckedBytes;
 
@@ -69,7 +85,12 @@ public final class RowExpiry {
 
   private long sequence;
 
-  private RowExpiry(TableHandle table, Environment environment, Snapshot snapshot) {
+  private RowExpiry(
+      TableHandle table, Environment environment, Snapshot snapshot, Remainder remainder) {
+    this.remainder = remainder;
+    addedCount = Math.max(0, snapshot.countLiveRows() - remainder.rowCount);
+    remainder.hasGrown = addedCount > 0;
+    remainder.rowCount = snapshot.countLiveRows();
     this.table = table;
     this.environment = environment;
     this.snapshot = snapshot;
@@ -85,24 +106,26 @@ public final class RowExpiry {
    */
   public static void expireRows(TableHandle table, Environment environment) {
     int partNumber = 1;
-    while (!runPart(table, environment, partNumber == MAX_PART_COUNT)) {
+    while (!runPart(table, environment, new Remainder(), partNumber == MAX_PART_COUNT)) {
       partNumber++;
     }
   }
 
   /** Runs one part of {@link #expireRows}, and returns whether that has completed the pass. */
-  public static boolean expirePart(TableHandle table, Environment environment) {
-    return runPart(table, environment, false);
+  public static boolean expirePart(
+      TableHandle table, Environment environment, Remainder remainder) {
+    return runPart(table, environment, remainder, false);
   }
 
-  private static boolean runPart(TableHandle table, Environment environment, boolean isLast) {
+  private static boolean runPart(
+      TableHandle table, Environment environment, Remainder remainder, boolean isLast) {
     while (true) {
       try (SnapshotReader reader = table.openSnapshot(null)) {
         Snapshot head = reader.getSnapshot();
         RowTtl ttl = head.getDefinition().options().rowTtl();
         return ttl == null
             || head.countLiveRows() == 0
-            || new RowExpiry(table, environment, head).deleteExpiredRows(ttl, isLast);
+            || new RowExpiry(table, environment, head, remainder).deleteExpiredRows(ttl, isLast);
       } catch (FoldlakeException e) {
         if (e.getCode() != ErrorCode.SCHEMA_CHANGED) {
           throw e;
@@ -116,7 +139,8 @@ public final class RowExpiry {
     long maxDeletedCount =
         isLast
             ? Long.MAX_VALUE
-            : Math.max(MIN_PART_BYTES / rowBytes, snapshot.countLiveRows() / MAX_PART_COUNT);
+            : addedCount
+                + Math.max(MIN_PART_BYTES / rowBytes, snapshot.countLiveRows() / MAX_PART_COUNT);
     int ownerCount = Math.max(1, Set.copyOf(table.getBucketOwners()).size());
     int maxKeyCount = Math.clamp(MAX_COMMIT_BYTES / rowBytes, 1, KEYS_PER_OWNER * ownerCount);
     RowBatch keys = RowBatch.EMPTY;
@@ -186,7 +210,8 @@ public final class RowExpiry {
       }
     }
     deletedCount += keys.rowCount();
-    uncheckedBytes += keys.rowCount() * rowBytes;
+    remainder.rowCount -= keys.rowCount();
+    uncheckedBytes += Math.clamp(deletedCount - addedCount, 0, keys.rowCount()) * rowBytes;
     environment.rowCountListener().accept(keys.rowCount());
   }
 
@@ -205,8 +230,9 @@ public final class RowExpiry {
   }
 
   /**
-   * The changelog of the deletes takes space before they free any. On low disks a pass ends after
-   * about one full commit, which leaves the rest to other commits and still lets rows expire.
+   * The changelog of the deletes takes space before they free any. On low disks a pass ends about
+   * one full commit after {@link #addedCount} rows. That leaves the rest to other commits, and
+   * still keeps up with the table's writers.
    */
   private void checkDiskSpace() {
     if (uncheckedBytes < MAX_COMMIT_BYTES / 2) {

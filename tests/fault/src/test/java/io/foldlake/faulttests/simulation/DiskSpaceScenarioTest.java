@@ -35,6 +35,17 @@ class DiskSpaceScenarioTest {
   private static final String NAME = "images";
   private static final int IMAGE_COUNT = 300;
   private static final int FREE_FILE_COUNT = 4;
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          List.of(
+              new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
+              new ColumnDefinition(
+                  2,
+                  "time",
+                  new ColumnType(ColumnType.Kind.TIMESTAMP, 0, 3, "UTC", List.of()),
+                  true),
+              new ColumnDefinition(3, "image", ColumnType.of(ColumnType.Kind.BINARY), true)),
+          List.of(0));
 
   /** The stored objects of the work that does not fit. */
   private final Set<String> outputNames = new HashSet<>();
@@ -133,6 +144,25 @@ class DiskSpaceScenarioTest {
         });
   }
 
+  @Test
+  void keepsUpWithWritersOnLowDisks() {
+    Scenario.runWideScenario(
+        2,
+        Map.of(),
+        2 << 20,
+        scenario -> {
+          scenario.cluster.setInterceptor(DiskSpaceScenarioTest::reportLowDisks);
+          loadExpiredImages(scenario);
+          for (int round = 1; round <= 5; round++) {
+            scenario.sleepSeconds(15);
+            commitExpiredImages(scenario, round * IMAGE_COUNT);
+          }
+          scenario.sleepSeconds(15);
+
+          assertThat(scenario.cluster.sumCounter("expired_rows")).isGreaterThan(5 * IMAGE_COUNT);
+        });
+  }
+
   private static Object reportLowDisks(CallInterceptor.Call call) {
     Object result = call.invokeMethod();
     if (result instanceof ClusterStatus status) {
@@ -144,25 +174,23 @@ class DiskSpaceScenarioTest {
   }
 
   private static void loadExpiredImages(Scenario scenario) {
-    var schema =
-        new TableSchema(
-            List.of(
-                new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
-                new ColumnDefinition(
-                    2,
-                    "time",
-                    new ColumnType(ColumnType.Kind.TIMESTAMP, 0, 3, "UTC", List.of()),
-                    true),
-                new ColumnDefinition(3, "image", ColumnType.of(ColumnType.Kind.BINARY), true)),
-            List.of(0));
     var options = TableOptions.parseOptions(Map.of("row_ttl", "1m", "row_ttl_column", "time"));
     scenario.cluster.callGateway(
         scenario.cluster.chooseNode(),
         service -> {
-          service.createTable(NAME, new TableDefinition(schema, 1, options));
+          service.createTable(NAME, new TableDefinition(SCHEMA, 1, options));
+          return true;
+        });
+    commitExpiredImages(scenario, 0);
+  }
+
+  private static void commitExpiredImages(Scenario scenario, long firstKey) {
+    scenario.cluster.callGateway(
+        scenario.cluster.chooseNode(),
+        service -> {
           try (CommitBuilder commit = service.openTable(NAME, null).beginCommit(null, 0)) {
-            for (long key = 0; key < IMAGE_COUNT; key++) {
-              var rows = new RowBatchBuilder(schema.columns());
+            for (long key = firstKey; key < firstKey + IMAGE_COUNT; key++) {
+              var rows = new RowBatchBuilder(SCHEMA.columns());
               rows.addRow(key, 0L, new byte[64 << 10]);
               commit.appendChanges(new ChangeBatch(rows.buildBatch(), new BitSet()));
             }
