@@ -9,6 +9,7 @@ import io.foldlake.table.files.SliceKeys;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.RunOrigin;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
@@ -57,7 +58,8 @@ public final class Compaction {
       OutputPositions tombstonePositions,
       DeletedPositions carriedPositions,
       Set<Long> startRunIds,
-      long foreignRowCount) {}
+      long foreignRowCount,
+      RunOrigin origin) {}
 
   Compaction(CompactionPlan plan, long epoch, boolean isSmall, boolean isResident) {
     this.plan = plan;
@@ -158,9 +160,15 @@ public final class Compaction {
     List<RowMapping> mappings = new ArrayList<>();
     List<List<Slice>> sectionSlices = new ArrayList<>();
     long foreignRowCount = 0;
+    boolean keepsDeletedRows = false;
+    boolean keepsTombstones = definition.options().merge().keepsTombstones();
     for (MergeLayout.Section section : sections) {
       if (section.isKept()) {
-        sectionSlices.add(List.of(section.slices().getFirst().slice()));
+        Slice slice = section.slices().getFirst().slice();
+        keepsDeletedRows |=
+            DeletedPositions.countDeletedRows(startPositions, SliceId.of(slice))
+                > (keepsTombstones ? slice.tombstoneCount() : 0);
+        sectionSlices.add(List.of(slice));
         continue;
       }
       SortedMap<Integer, List<RunCursor.Input>> inputsByRun = new TreeMap<>();
@@ -192,6 +200,7 @@ public final class Compaction {
     Set<Long> startRunIds = startRuns.stream().map(SortedRun::runId).collect(Collectors.toSet());
     OutputPositions tombstonePositions = mergeOutput.getTombstonePositions();
     long droppedRowCount = foreignRowCount;
+    RunOrigin origin = keepsDeletedRows ? RunOrigin.PARTIAL_MERGE : RunOrigin.COMPLETE_MERGE;
     return () -> {
       List<Slice> slices = new ArrayList<>();
       List<Slice> writtenSlices = new ArrayList<>();
@@ -206,7 +215,8 @@ public final class Compaction {
           tombstonePositions,
           carriedPositions,
           startRunIds,
-          droppedRowCount);
+          droppedRowCount,
+          origin);
     };
   }
 
@@ -257,7 +267,7 @@ public final class Compaction {
    * Replaces the inputs in {@code runs}, which include this snapshot's commits, if exactly they are
    * live. Returns whether it did. The compaction is unchanged, since the attempt may be discarded.
    */
-  public boolean installOutput(List<RunDraft> runs, PositionStore positionStore, long runId) {
+  public boolean installOutput(List<RunDraft> runs, PositionStore positionStore, long randomBits) {
     Output merged = requireNonNull(output);
     List<SortedRun> currentRuns = runs.stream().map(RunDraft::run).toList();
     int from = findInputs(currentRuns);
@@ -292,7 +302,10 @@ public final class Compaction {
             liveTargets::contains);
     runs.subList(from, to).clear();
     if (!merged.slices().isEmpty() || !positions.isEmpty()) {
-      runs.add(from, RunDraft.createRun(runId, merged.slices(), positions, !isSmall));
+      runs.add(
+          from,
+          RunDraft.createRun(
+              merged.origin().createRunId(randomBits), merged.slices(), positions, !isSmall));
     }
     return true;
   }

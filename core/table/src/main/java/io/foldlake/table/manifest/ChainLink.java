@@ -17,6 +17,7 @@ final class ChainLink {
   final IndexEntry entry;
   final long heapBytes;
   final List<WriterCommit> writerCommits;
+  final boolean removesRuns;
 
   /** Built at the first lookup, which only a committer makes. */
   private volatile @Nullable Map<String, List<WriterCommit>> commitsByWriter;
@@ -24,6 +25,7 @@ final class ChainLink {
   ChainLink(ObjectRef file, Manifest manifest) {
     entry = new IndexEntry(file, manifest.summary());
     writerCommits = manifest.writerCommits();
+    removesRuns = manifest.buckets().stream().anyMatch(delta -> !delta.removedRunIds().isEmpty());
     heapBytes =
         LINK_BYTES
             + (long) OBJECT_BYTES * manifest.summary().addedObjects().size()

@@ -7,6 +7,7 @@ import io.foldlake.table.metadata.ObjectRef;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ final class CheckpointWriter {
   private final int minChainLength;
   private @Nullable Job lastJob;
 
+  /** The next manifest after this snapshot needs a checkpoint that covers it. */
+  private final AtomicLong requestedSnapshotId = new AtomicLong();
+
   CheckpointWriter(
       MetadataStore store, SnapshotIndex index, WriterHistory writerHistory, int minChainLength) {
     this.store = store;
@@ -59,19 +63,29 @@ final class CheckpointWriter {
     this.minChainLength = minChainLength;
   }
 
+  void requestCheckpoint(long snapshotId) {
+    requestedSnapshotId.accumulateAndGet(snapshotId, Math::max);
+  }
+
   /**
    * Returns a durable checkpoint for the successor of {@code base} to adopt, and starts one if it
    * is due.
    */
   @Nullable Checkpoint pollCheckpoint(LoggedSnapshot base, long epoch) {
     double dueFraction = computeDueFraction(base);
-    if (dueFraction < 1) {
+    long requestedId = requestedSnapshotId.get();
+    boolean isRequested =
+        base.checkpoint.snapshotId() < requestedId && requestedId <= base.getSnapshotId();
+    if (dueFraction < 1 && !isRequested) {
       return null;
     }
     Job job;
     boolean isNewJob;
     synchronized (this) {
-      isNewJob = lastJob == null || !lastJob.isUsableAfter(base, epoch);
+      isNewJob =
+          lastJob == null
+              || !lastJob.isUsableAfter(base, epoch)
+              || (isRequested && lastJob.source().summary().snapshotId() < requestedId);
       job =
           isNewJob
               ? new Job(
@@ -83,7 +97,9 @@ final class CheckpointWriter {
       startJob(job, base);
     }
     boolean isAdopted =
-        dueFraction >= OVERDUE_FACTOR || job.result().state() == Future.State.SUCCESS;
+        isRequested
+            || dueFraction >= OVERDUE_FACTOR
+            || job.result().state() == Future.State.SUCCESS;
     return isAdopted ? Futures.join(job.result()) : null;
   }
 

@@ -266,6 +266,21 @@ public final class SnapshotLog {
   }
 
   /**
+   * Returns whether the metadata of {@code head} still describes a run that was removed up to
+   * {@code snapshotId}. Such a description has the first and the last key of each slice.
+   */
+  public static boolean describesRemovedRuns(Snapshot head, long snapshotId) {
+    return ((LoggedSnapshot) head)
+        .chain.stream()
+            .anyMatch(link -> link.removesRuns && link.entry.summary().snapshotId() <= snapshotId);
+  }
+
+  /** Makes the next manifest after {@code snapshotId} wait for a checkpoint that covers it. */
+  public void requestCheckpoint(long snapshotId) {
+    checkpointWriter.requestCheckpoint(snapshotId);
+  }
+
+  /**
    * Writes the manifest of the successor of {@code base}, and a checkpoint when one is due. The
    * result counts only once a head update names it, and several results for one base can exist.
    *

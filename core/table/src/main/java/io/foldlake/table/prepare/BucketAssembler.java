@@ -7,6 +7,7 @@ import io.foldlake.table.compaction.Compaction;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.PositionList;
+import io.foldlake.table.metadata.RunOrigin;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.positions.DeletedPositions;
@@ -124,7 +125,14 @@ public final class BucketAssembler {
             : DeletedPositions.computeUnion(
                 changes.stream().map(ChunkOutput.BucketChange::positions).toList(), target -> true);
     BucketDraft draft = getDraft(base);
-    draft.runs().add(RunDraft.createRun(scheduler.generateRandomLong(), slices, positions, false));
+    draft
+        .runs()
+        .add(
+            RunDraft.createRun(
+                RunOrigin.COMMIT.createRunId(scheduler.generateRandomLong()),
+                slices,
+                positions,
+                false));
     drafts.put(
         bucket,
         new BucketDraft(

@@ -100,7 +100,9 @@ final class Committer {
                 sessions::answerPolls),
             head,
             settings);
-    pipeline = new PreparePipeline(context, counters, term, assignment);
+    pipeline =
+        new PreparePipeline(
+            context, counters, term, assignment, table.snapshotLog()::requestCheckpoint);
     publisher = new SnapshotPublisher(scheduler, context.coordinator(), table.snapshotLog(), term);
     timestamps = new SnapshotTimestamps(context, state, head);
     maintenance =
@@ -467,7 +469,9 @@ final class Committer {
 
   private @Nullable Snapshot publishGroup(
       Snapshot head, CommitGroup group, PrepareOutcome.Prepared prepared) {
-    if (group.getCommits().isEmpty() && prepared.buckets().isEmpty()) {
+    if (group.getCommits().isEmpty()
+        && prepared.buckets().isEmpty()
+        && !pipeline.needsCheckpoint()) {
       return null;
     }
     RoundTimer timer = new RoundTimer(scheduler, group.getCloseNanos());

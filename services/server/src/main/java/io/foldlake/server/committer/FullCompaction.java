@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Empty;
 import io.foldlake.table.compaction.SparseFiles;
+import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import java.util.BitSet;
@@ -15,13 +16,16 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to merge what each bucket holds now into one run, after which no file of the head has a
  * row that was deleted or superseded before the request. Only the committer's task updates it.
  *
  * <p>A merged slice stays in its file while other buckets use that file. So once every bucket is
- * merged, the live slices of such files are moved to new ones.
+ * merged, the live slices of such files are moved to new ones. A checkpoint then replaces the
+ * manifests that have the key ranges of the former slices.
  */
 final class FullCompaction {
   /** What the requests wait for: the buckets to merge, and the ids of the files to vacate. */
@@ -31,8 +35,14 @@ final class FullCompaction {
   private final CompletableFuture<Empty> completion;
   private final SortedMap<Integer, StartRuns> remainingBuckets = new TreeMap<>();
   private final Set<Long> remainingFileIds = new HashSet<>();
+  private final LongConsumer requestCheckpoint;
 
-  FullCompaction(Snapshot start, CompletableFuture<Empty> completion) {
+  /** The first head whose files needed no more work. */
+  private @Nullable Long mergedSnapshotId;
+
+  FullCompaction(
+      Snapshot start, CompletableFuture<Empty> completion, LongConsumer requestCheckpoint) {
+    this.requestCheckpoint = requestCheckpoint;
     this.completion = completion;
     this.start = start;
     listStartRuns();
@@ -62,6 +72,26 @@ final class FullCompaction {
 
   /** Completes the request, and returns true, once no work remains. */
   boolean completeIfDone(Snapshot head) {
+    if (mergedSnapshotId == null) {
+      if (!followMerges(head)) {
+        return false;
+      }
+      mergedSnapshotId = head.getSnapshotId();
+    }
+    if (SnapshotLog.describesRemovedRuns(head, mergedSnapshotId)) {
+      requestCheckpoint.accept(mergedSnapshotId);
+      return false;
+    }
+    return completion.complete(new Empty());
+  }
+
+  /** Returns whether the request waits only for a snapshot, which can be empty. */
+  boolean needsCheckpoint() {
+    return mergedSnapshotId != null;
+  }
+
+  /** Returns whether the files of {@code head} need no more work. */
+  private boolean followMerges(Snapshot head) {
     if (head.getBuckets().size() != start.getBuckets().size()) {
       start = head;
       listStartRuns();
@@ -83,7 +113,7 @@ final class FullCompaction {
           .forEach(slice -> remainingFileIds.add(slice.file().id()));
     }
     remainingFileIds.retainAll(partlyLiveFileIds);
-    return remainingFileIds.isEmpty() && completion.complete(new Empty());
+    return remainingFileIds.isEmpty();
   }
 
   void failForDiskSpace() {

@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class PreparePipeline {
   private final CompactionTracker compactions;
   private final StandbyUpdater standbys;
   private final PrepareHedges hedges;
+  private final LongConsumer requestCheckpoint;
   private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
   private final List<FullCompaction> fullCompactions = new ArrayList<>();
   private final Deque<Round> rounds = new ArrayDeque<>();
@@ -79,7 +81,9 @@ final class PreparePipeline {
       ServerContext context,
       ServerCounters counters,
       CommitterTerm term,
-      OwnerAssignment assignment) {
+      OwnerAssignment assignment,
+      LongConsumer requestCheckpoint) {
+    this.requestCheckpoint = requestCheckpoint;
     this.context = context;
     this.counters = counters;
     this.term = term;
@@ -114,6 +118,11 @@ final class PreparePipeline {
     return !fullCompactions.isEmpty();
   }
 
+  /** Returns whether a requested compaction needs a snapshot, even one without changes. */
+  boolean needsCheckpoint() {
+    return fullCompactions.stream().anyMatch(FullCompaction::needsCheckpoint);
+  }
+
   boolean areCompactionsSettled() {
     return fullCompactions.isEmpty() && compactions.isSettled();
   }
@@ -127,7 +136,7 @@ final class PreparePipeline {
     for (var request = compactionRequests.poll();
         request != null;
         request = compactionRequests.poll()) {
-      fullCompactions.add(new FullCompaction(head, request));
+      fullCompactions.add(new FullCompaction(head, request, requestCheckpoint));
     }
     fullCompactions.removeIf(request -> request.completeIfDone(head));
     if (compactions.takePostponement()) {
@@ -145,7 +154,7 @@ final class PreparePipeline {
 
   /** Returns the time until finished compactions get a snapshot, or {@code Long.MAX_VALUE}. */
   long getNanosUntilInstallation(long nanosSinceClose) {
-    if (!compactions.hasFinishedCompactions()) {
+    if (!compactions.hasFinishedCompactions() && !needsCheckpoint()) {
       return Long.MAX_VALUE;
     }
     // While commits keep coming, their snapshots install the compactions.

@@ -1,38 +1,39 @@
 package io.foldlake.server.committer;
 
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.RunOrigin;
 import io.foldlake.table.metadata.SortedRun;
-import java.util.Collections;
 import java.util.List;
 
 /**
  * Tracks which runs of a bucket hold the rows that it had at the start of a {@link FullCompaction}.
  * They are its oldest. A merge that joins them all began after their last delete, and so applies
- * every one.
+ * every one, unless it keeps a slice with deleted rows.
  */
 final class StartRuns {
-  private final List<Long> startRunIds;
   private List<Long> runIds;
   private int runCount;
-  private int newCommitCount;
   private boolean hasCommits;
+  private boolean isMerged;
 
   StartRuns(BucketState state) {
-    startRunIds = listRunIds(state);
-    runIds = startRunIds;
+    runIds = listRunIds(state);
     runCount = runIds.size();
   }
 
   void recordCommit() {
     hasCommits = true;
-    newCommitCount++;
   }
 
   void followState(BucketState state) {
     List<Long> newRunIds = listRunIds(state);
     runCount = runCount == 0 ? 0 : countRuns(newRunIds);
+    isMerged |=
+        runCount == 0
+            || (runCount == 1
+                && !runIds.contains(newRunIds.getFirst())
+                && RunOrigin.COMPLETE_MERGE.isOriginOf(newRunIds.getFirst()));
     runIds = newRunIds;
-    newCommitCount = 0;
   }
 
   /** A run whose inputs cannot be told from the run ids counts as holding such rows. */
@@ -43,12 +44,18 @@ final class StartRuns {
         return index < runCount ? newIndex + 1 : newIndex;
       }
     }
-    return Math.max(Math.min(1, newRunIds.size()), newRunIds.size() - newCommitCount);
+    int count = newRunIds.size();
+    while (count > 0
+        && !runIds.contains(newRunIds.get(count - 1))
+        && RunOrigin.COMMIT.isOriginOf(newRunIds.get(count - 1))) {
+      count--;
+    }
+    return count;
   }
 
   /** A bucket that takes commits may never have a single run, so later runs do not count. */
   boolean isMergedBesideCommits() {
-    return hasCommits && runCount <= 1 && Collections.disjoint(runIds, startRunIds);
+    return hasCommits && isMerged;
   }
 
   private static List<Long> listRunIds(BucketState state) {

@@ -3,6 +3,7 @@ package io.foldlake.server.committer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.RunOrigin;
 import io.foldlake.table.metadata.SortedRun;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -16,10 +17,19 @@ class StartRunsTest {
         0,
         0,
         0,
-        LongStream.of(runIds).mapToObj(id -> new SortedRun(id, List.of(), List.of())).toList());
+        LongStream.of(runIds)
+            .mapToObj(id -> new SortedRun(createRunId(id), List.of(), List.of()))
+            .toList());
   }
 
-  /** Publishes a commit whose run is the last of {@code runIds}. */
+  /** One digit stands for a commit's run, more for a merge, and a sign for a partial merge. */
+  private static long createRunId(long id) {
+    RunOrigin origin =
+        id < 0 ? RunOrigin.PARTIAL_MERGE : id < 10 ? RunOrigin.COMMIT : RunOrigin.COMPLETE_MERGE;
+    return origin.createRunId(id << 8);
+  }
+
+  /** Publishes a commit after which the bucket has {@code runIds}. */
   private boolean isMergedAfterCommit(long... runIds) {
     runs.recordCommit();
     runs.followState(createState(runIds));
@@ -43,5 +53,18 @@ class StartRunsTest {
   void waitsAfterTwoMergesThatOneSnapshotInstalls() {
     assertThat(isMergedAfterCommit(1, 2, 3, 4)).isFalse();
     assertThat(isMergedAfterCommit(12, 34, 5)).isFalse();
+  }
+
+  @Test
+  void waitsAfterMergesThatAreInstalledBesideACommitWithoutRun() {
+    assertThat(isMergedAfterCommit(1, 2, 3, 4)).isFalse();
+    assertThat(isMergedAfterCommit(12, 34)).isFalse();
+    assertThat(isMergedAfterCommit(1234)).isTrue();
+  }
+
+  @Test
+  void waitsAfterAMergeThatKeptDeletedRows() {
+    assertThat(isMergedAfterCommit(-123, 4)).isFalse();
+    assertThat(isMergedAfterCommit(1234, 5)).isTrue();
   }
 }

@@ -8,16 +8,22 @@ import static io.foldlake.faulttests.simulation.Scenario.runWideScenario;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.coordinator.TableState;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.TableDefinition;
+import java.math.BigInteger;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -124,5 +130,41 @@ class FullCompactionScenarioTest {
         .anyMatch(column ->
             column instanceof BytesColumn bytes
                 && new String(bytes.data(), ISO_8859_1).contains(ERASED_VALUE));
+  }
+
+  @Test
+  void leavesNoDeletedKeyInAnyObjectOfAnIdleTable() {
+    runWideScenario(
+        1,
+        scenario -> {
+          String keyText = "erase";
+          long key = new BigInteger(keyText.getBytes(ISO_8859_1)).longValue();
+          scenario.commitRows(put(1, "kept"), put(key, ERASED_VALUE));
+          scenario.commitRows(delete(key));
+          assertThat(listHeadObjectsWithText(scenario, keyText)).isNotEmpty();
+          scenario.runTableTask(TableHandle::compactTable);
+          assertThat(listHeadObjectsWithText(scenario, keyText)).isEmpty();
+        });
+  }
+
+  private static List<String> listHeadObjectsWithText(Scenario scenario, String text) {
+    TableState state = scenario.readState();
+    SimulatedNode node = scenario.findCommitter();
+    return scenario.callTable(
+        node,
+        _ -> {
+          var log =
+              new SnapshotLog(
+                  state.tableId(),
+                  TableDefinition.decodeDefinition(state.definition()),
+                  state.createdAtMillis(),
+                  node.getStore(),
+                  node.getProcess());
+          return log.listObjects(log.loadSnapshot(state.headManifest())).stream()
+              .map(object -> object.getName(state.tableId()))
+              .filter(name ->
+                  ISO_8859_1.decode(node.getStore().readObject(name)).toString().contains(text))
+              .toList();
+        });
   }
 }
