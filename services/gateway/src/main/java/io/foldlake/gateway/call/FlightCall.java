@@ -60,6 +60,7 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
   private volatile boolean isProcessing;
   private final AtomicLong sentBytes = new AtomicLong();
   private boolean hasSentHeaders;
+  private volatile int maxMessageBytes;
 
   /** Whether the listener found the call not ready, and so depends on the next {@link #onReady}. */
   private boolean awaitsReadiness;
@@ -142,7 +143,7 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
     return new StallMonitor.CallActivity(
         memory.getArrivedBytes() + sentBytes.get() - unsentBytes,
         isProcessing || (unsentBytes < SEND_BUFFER_BYTES && getListener().hasUnansweredRequests()),
-        unsentBytes > 0,
+        unsentBytes > 0 ? 2L * SEND_BUFFER_BYTES + maxMessageBytes : 0,
         listener == null || memory.hasPartialMessage() || getListener().hasUncommittedRows(),
         memory.getHeldBytes() > InboundMemory.GUARANTEED_BYTES);
   }
@@ -262,6 +263,7 @@ public final class FlightCall extends ServerCall.Listener<InputStream> {
     call.sendMessage(message);
     counters.sentBytes.addCount(workClass, sizeBytes);
     sentBytes.addAndGet(sizeBytes);
+    maxMessageBytes = Math.max(maxMessageBytes, sizeBytes);
   }
 
   public synchronized void finishCall() {

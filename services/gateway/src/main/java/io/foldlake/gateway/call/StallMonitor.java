@@ -2,11 +2,14 @@ package io.foldlake.gateway.call;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.gateway.memory.SocketOutputCounter;
 import io.foldlake.rpc.ConnectionLimiter;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -32,17 +35,44 @@ public final class StallMonitor {
    *
    * @param transferredBytes received and sent since the call began
    * @param isProcessing whether the gateway, and not the client, is the one that is waited for
-   * @param isOutputBlocked whether the client has not read all but a small part of the output
+   * @param maxBacklogBytes the output that can be sent before {@code transferredBytes} changes; 0
+   *     if the client has read all but a small part of the output
    * @param hasPartialInput whether a request, a message or a commit is incomplete
    */
   record CallActivity(
       long transferredBytes,
       boolean isProcessing,
-      boolean isOutputBlocked,
+      long maxBacklogBytes,
       boolean hasPartialInput,
-      boolean holdsMemory) {}
+      boolean holdsMemory) {
+    boolean isOutputBlocked() {
+      return maxBacklogBytes > 0;
+    }
+  }
 
-  private record Progress(long transferredBytes, long checkIndex) {}
+  /**
+   * The last progress of a call. gRPC reports only whole messages as sent, so while output is
+   * blocked, that of the connection's socket counts too, up to the backlogs of its calls.
+   *
+   * @param startSocketBytes the socket's output when {@code transferredBytes} was measured
+   */
+  record Progress(long transferredBytes, long startSocketBytes, long socketBytes, long checkIndex) {
+    /** {@code backlogBytes} is the sum of {@code maxBacklogBytes} over the connection's calls. */
+    Progress followActivity(
+        CallActivity activity, long newSocketBytes, long backlogBytes, long newCheckIndex) {
+      if (activity.isProcessing()
+          || !(activity.isOutputBlocked() || activity.hasPartialInput() || activity.holdsMemory())
+          || activity.transferredBytes() - transferredBytes >= MIN_PROGRESS_BYTES) {
+        return new Progress(
+            activity.transferredBytes(), newSocketBytes, newSocketBytes, newCheckIndex);
+      }
+      return activity.isOutputBlocked()
+              && newSocketBytes - socketBytes >= MIN_PROGRESS_BYTES
+              && newSocketBytes - startSocketBytes <= backlogBytes
+          ? new Progress(transferredBytes, startSocketBytes, newSocketBytes, newCheckIndex)
+          : this;
+    }
+  }
 
   private record StalledCall(FlightCall call, CallActivity activity, long checkCount) {}
 
@@ -87,15 +117,27 @@ public final class StallMonitor {
   private List<StalledCall> findStalledCalls() {
     List<StalledCall> stalled = new ArrayList<>();
     Map<FlightCall, Progress> updated = new HashMap<>();
+    Map<FlightCall, CallActivity> activities = new LinkedHashMap<>();
+    Map<SocketAddress, Long> backlogBytesByAddress = new HashMap<>();
     for (FlightCall call : context.admission().listCalls()) {
       CallActivity activity = call.getActivity();
-      Progress progress = progressByCall.get(call);
-      if (progress == null
-          || activity.isProcessing()
-          || !(activity.isOutputBlocked() || activity.hasPartialInput() || activity.holdsMemory())
-          || activity.transferredBytes() - progress.transferredBytes() >= MIN_PROGRESS_BYTES) {
-        progress = new Progress(activity.transferredBytes(), checkIndex);
-      }
+      activities.put(call, activity);
+      backlogBytesByAddress.merge(call.getRemoteAddress(), activity.maxBacklogBytes(), Long::sum);
+    }
+    for (Map.Entry<FlightCall, CallActivity> entry : activities.entrySet()) {
+      FlightCall call = entry.getKey();
+      CallActivity activity = entry.getValue();
+      long socketBytes =
+          SocketOutputCounter.getAcceptedBytes(connections.findChannel(call.getRemoteAddress()));
+      Progress previous = progressByCall.get(call);
+      Progress progress =
+          previous == null
+              ? new Progress(activity.transferredBytes(), socketBytes, socketBytes, checkIndex)
+              : previous.followActivity(
+                  activity,
+                  socketBytes,
+                  backlogBytesByAddress.getOrDefault(call.getRemoteAddress(), 0L),
+                  checkIndex);
       updated.put(call, progress);
       if (checkIndex - progress.checkIndex() >= CHECK_COUNT_UNDER_PRESSURE) {
         stalled.add(new StalledCall(call, activity, checkIndex - progress.checkIndex()));

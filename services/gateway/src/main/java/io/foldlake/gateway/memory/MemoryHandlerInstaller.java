@@ -35,6 +35,7 @@ public final class MemoryHandlerInstaller extends ChannelInboundHandlerAdapter {
         pipeline.addAfter(tls.name(), null, new FrameAligner());
         pipeline.addAfter(tls.name(), null, new EmptyFlushFilter());
       }
+      pipeline.addFirst(new SocketOutputCounter());
       context.fireChannelActive();
       pipeline.remove(this);
     }
