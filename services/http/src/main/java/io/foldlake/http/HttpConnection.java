@@ -97,13 +97,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     HttpRequest request = requests.peekFirst();
-    restartTimeout(request == null ? NEXT_REQUEST_TIMEOUT : RESPONSE_TIMEOUT);
     channel.config().setAutoRead(request == null);
     if (request == null) {
+      restartTimeout(NEXT_REQUEST_TIMEOUT);
       return;
     }
     if (limiter.tryBeginRequest()) {
-      scheduler.execute(() -> serveRequest(new HttpExchange(channel, request, limiter)));
+      var exchange = new HttpExchange(channel, request, limiter);
+      restartResponseTimeout(exchange);
+      scheduler.execute(() -> serveRequest(exchange));
     } else {
       ConnectionLimiter.closeChannel(channel);
     }
@@ -135,15 +137,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** Closes the connection after an interval in which no part of the body was sent. */
+  private void restartResponseTimeout(HttpExchange exchange) {
+    long sentBytes = exchange.getSentBytes();
+    restartTimeout(
+        RESPONSE_TIMEOUT,
+        () -> {
+          if (exchange.getSentBytes() > sentBytes) {
+            restartResponseTimeout(exchange);
+          } else {
+            ConnectionLimiter.closeChannel(channel);
+          }
+        });
+  }
+
   private void restartTimeout(Duration duration) {
+    restartTimeout(duration, () -> ConnectionLimiter.closeChannel(channel));
+  }
+
+  private void restartTimeout(Duration duration, Runnable action) {
     cancelTimeout();
-    timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> ConnectionLimiter.closeChannel(channel),
-                duration.toMillis(),
-                TimeUnit.MILLISECONDS);
+    timeout = channel.eventLoop().schedule(action, duration.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void cancelTimeout() {

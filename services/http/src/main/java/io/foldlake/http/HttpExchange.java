@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Not thread-safe; the methods that send block. */
@@ -37,6 +38,8 @@ public final class HttpExchange {
   private boolean isClosing;
   private boolean hasSentHeaders;
   private long unsentBytes;
+  private Runnable responseCheck = () -> {};
+  private final AtomicLong sentBytes = new AtomicLong();
 
   HttpExchange(Channel channel, HttpRequest request, RequestLimiter limiter) {
     this.channel = channel;
@@ -74,6 +77,14 @@ public final class HttpExchange {
     isAdmitted = true;
   }
 
+  /**
+   * Runs {@code check} before each write of a body, and once a second while a write is blocked. Its
+   * exception ends the response.
+   */
+  public void setResponseCheck(Runnable check) {
+    responseCheck = check;
+  }
+
   public void closeAfterResponse() {
     isClosing = true;
   }
@@ -102,19 +113,23 @@ public final class HttpExchange {
     response.headers().set("Connection", isKeepAlive() ? "keep-alive" : "close");
     var _ = channel.write(response);
     if (unsentBytes == 0) {
-      limiter.awaitWrite(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
+      limiter.awaitWrite(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), responseCheck);
     }
   }
 
   public void sendBody(ByteBuffer bytes) throws IOException {
     Objects.checkFromIndexSize(0, bytes.remaining(), unsentBytes);
     for (int offset = bytes.position(); offset < bytes.limit(); offset += MAX_WRITE_BYTES) {
+      responseCheck.run();
       int length = Math.min(MAX_WRITE_BYTES, bytes.limit() - offset);
       var part = Unpooled.wrappedBuffer(bytes.slice(offset, length));
-      unsentBytes -= length;
+      boolean isLast = unsentBytes == length;
       limiter.awaitWrite(
           channel.writeAndFlush(
-              unsentBytes == 0 ? new DefaultLastHttpContent(part) : new DefaultHttpContent(part)));
+              isLast ? new DefaultLastHttpContent(part) : new DefaultHttpContent(part)),
+          responseCheck);
+      unsentBytes -= length;
+      sentBytes.addAndGet(length);
       limiter.sentBytes.add(length);
     }
   }
@@ -146,6 +161,11 @@ public final class HttpExchange {
     } catch (URISyntaxException e) {
       return e;
     }
+  }
+
+  /** Any thread can call it. */
+  long getSentBytes() {
+    return sentBytes.get();
   }
 
   boolean isAdmitted() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -166,5 +169,52 @@ class HttpServerTest {
     assertThat(writeFailure.thenApply(IOException::getMessage))
         .succeedsWithin(Duration.ofSeconds(60))
         .isEqualTo("the client did not read within timeout_ms=5000");
+  }
+
+  @Test
+  void closesABlockedResponseWhoseCheckFails() throws IOException {
+    var isRevoked = new AtomicBoolean();
+    var outcome = new CompletableFuture<String>();
+    int bodyBytes = 32 << 20;
+    startServer(exchange -> {
+      exchange.setResponseCheck(() -> {
+        if (isRevoked.get()) {
+          throw new IllegalStateException("revoked");
+        }
+      });
+      try {
+        exchange.sendResponse(200, new byte[bodyBytes]);
+      } catch (IllegalStateException e) {
+        outcome.complete(e.getMessage());
+      }
+    });
+    InputStream input = sendText("GET / HTTP/1.1\r\n\r\n").getInputStream();
+    assertThat(input.readNBytes(1000)).hasSize(1000);
+    isRevoked.set(true);
+    assertThat(outcome).succeedsWithin(Duration.ofSeconds(60)).isEqualTo("revoked");
+    assertThat(input.transferTo(OutputStream.nullOutputStream())).isLessThan(bodyBytes / 2);
+  }
+
+  /** At this rate, a socket with a full buffer is not reported as writable for over 10 s. */
+  @Test
+  void keepsManyClientsThatReadSlowly() throws Exception {
+    byte[] body = new byte[8 << 20];
+    startServer(exchange -> exchange.sendResponse(200, body));
+    List<InputStream> inputs = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      inputs.add(sendText("GET / HTTP/1.1\r\n\r\n").getInputStream());
+    }
+    long stepBytes = 8 << 10;
+    int stepCount = 80;
+    for (int step = 0; step < stepCount; step++) {
+      for (InputStream input : inputs) {
+        input.skipNBytes(stepBytes);
+      }
+      Thread.sleep(100);
+    }
+    for (InputStream input : inputs) {
+      assertThat(stepCount * stepBytes + input.transferTo(OutputStream.nullOutputStream()))
+          .isGreaterThan(body.length);
+    }
   }
 }

@@ -60,10 +60,12 @@ public final class IcebergHandler implements HttpHandler {
       Caller.getCurrent().checkToken();
       acquirePermit();
       try {
+        Caller caller = Caller.getCurrent();
+        checkRejection(caller);
         if (isCatalogRequest) {
           catalog.serveRequest(exchange);
         } else {
-          objects.serveRequest(exchange);
+          objects.serveRequest(exchange, () -> checkRejection(caller));
         }
       } finally {
         permits.release();
@@ -76,6 +78,13 @@ public final class IcebergHandler implements HttpHandler {
       if (!exchange.hasSentHeaders()) {
         sendError(exchange, e);
       }
+    }
+  }
+
+  private static void checkRejection(Caller caller) {
+    FoldlakeException rejection = caller.findRejection();
+    if (rejection != null) {
+      throw rejection;
     }
   }
 

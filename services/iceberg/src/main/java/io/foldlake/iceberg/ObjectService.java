@@ -31,7 +31,8 @@ final class ObjectService {
     this.resolver = resolver;
   }
 
-  void serveRequest(HttpExchange exchange) throws IOException {
+  /** An exception of {@code checkAccess} ends a download that has begun. */
+  void serveRequest(HttpExchange exchange, Runnable checkAccess) throws IOException {
     String key = exchange.getUri().getRawPath().substring(IcebergHandler.BUCKET_PATH.length());
     ResolvedObject object = resolver.resolveObject(key).orElse(null);
     if (object == null) {
@@ -63,6 +64,7 @@ final class ObjectService {
           "Content-Range", "bytes %d-%d/%d".formatted(range.start(), range.end() - 1, sizeBytes));
     }
     headers.set("Content-Type", "application/octet-stream");
+    exchange.setResponseCheck(checkAccess);
     exchange.sendHeaders(partialRange == null ? 200 : 206, range.end() - range.start());
     if (firstBytes != null) {
       exchange.sendBody(firstBytes);

@@ -57,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -142,6 +143,7 @@ public final class Node implements AutoCloseable {
       }
     }
 
+    var joinedMembership = new AtomicReference<ClusterMembership>();
     if (credentials != null) {
       security =
           new GatewaySecurity(
@@ -149,7 +151,9 @@ public final class Node implements AutoCloseable {
               addComponent(
                   TokenService.startService(
                       credentials,
+                      new LocalDisk(config.dataDirectory()),
                       transport,
+                      () -> listKnownAddresses(joinedMembership.get()),
                       () -> listAddressesByNodeId(coordinator),
                       coordinator,
                       scheduler,
@@ -178,6 +182,7 @@ public final class Node implements AutoCloseable {
                 localNode,
                 Objects.toString(config.objectStore(), null),
                 admission == null ? null : admission.findCheck()));
+    joinedMembership.set(startedMembership);
     RemovedNodes.startRecording(scheduler, startedMembership, config.dataDirectory());
     WaitRecorder waits = addComponent(new WaitRecorder(scheduler, transport.getLocalAddress()));
     waits.startPauseDetection();
@@ -256,6 +261,12 @@ public final class Node implements AutoCloseable {
         new NodeHandover(scheduler, startedMembership, leadershipTransfer, runningTableServer)
             ::handOverWork;
     return startedMembership;
+  }
+
+  private static List<String> listKnownAddresses(@Nullable ClusterMembership membership) {
+    return membership == null
+        ? List.of()
+        : membership.getView().nodes().values().stream().map(NodeInfo::address).toList();
   }
 
   private static Map<String, String> listAddressesByNodeId(Coordinator coordinator) {

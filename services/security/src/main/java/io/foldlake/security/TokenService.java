@@ -8,10 +8,12 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.SharedRead;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -49,19 +51,12 @@ public final class TokenService implements AutoCloseable {
   }
 
   /** {@code readNanos} is the time at which the read began. */
-  private record TokenList(
-      List<TokenState> states,
-      Map<String, Grants> grants,
-      Set<String> rootTokenIds,
-      long readNanos) {
-    Grants getGrants(String tokenId) {
-      return grants.getOrDefault(
-          tokenId, rootTokenIds.contains(tokenId) ? Grants.ALL : Grants.NONE);
-    }
-  }
+  private record TokenList(List<TokenState> states, Map<String, Grants> grants, long readNanos) {}
 
   private final TokenKey key;
   private final RootTokenFile rootTokenFile;
+  private final RevokedRootTokens revokedRootTokens;
+  private volatile Set<String> rootTokenIds = Set.of();
   private final Function<String, List<String>> listUnconfirmedNodes;
   private final Coordinator coordinator;
   private final Scheduler scheduler;
@@ -76,6 +71,7 @@ public final class TokenService implements AutoCloseable {
   TokenService(
       TokenKey key,
       RootTokenFile rootTokenFile,
+      RevokedRootTokens revokedRootTokens,
       Function<String, List<String>> listUnconfirmedNodes,
       Coordinator coordinator,
       Scheduler scheduler,
@@ -84,6 +80,7 @@ public final class TokenService implements AutoCloseable {
     this.key = key;
     this.listUnconfirmedNodes = listUnconfirmedNodes;
     this.rootTokenFile = rootTokenFile;
+    this.revokedRootTokens = revokedRootTokens;
     this.coordinator = coordinator;
     this.scheduler = scheduler;
   }
@@ -91,25 +88,36 @@ public final class TokenService implements AutoCloseable {
   /**
    * Starts a service. A gateway reads the token list periodically until the service is closed.
    * Other nodes check tokens only for metrics, and read the list when such a request arrives.
+   *
+   * @param listKnownAddresses returns the addresses of the nodes without asking the coordinator
    */
   public static TokenService startService(
       NodeCredentials credentials,
+      Disk dataDisk,
       Transport transport,
+      Supplier<Collection<String>> listKnownAddresses,
       Supplier<Map<String, String>> listAddressesByNodeId,
       Coordinator coordinator,
       Scheduler scheduler,
       boolean isGateway) {
+    var revokedTokens = new RevokedRootTokens(dataDisk);
+    var survey =
+        new RootTokenSurvey(
+            transport, listAddressesByNodeId, credentials.getRootTokenFile(), revokedTokens);
     var service =
         new TokenService(
             credentials.getTokenKey(),
             credentials.getRootTokenFile(),
-            new RootTokenSurvey(transport, listAddressesByNodeId, credentials.getRootTokenFile())
-                ::listUnconfirmedNodes,
+            revokedTokens,
+            survey::listUnconfirmedNodes,
             coordinator,
             scheduler,
             !isGateway);
     if (isGateway) {
-      scheduler.execute(service::refreshPeriodically);
+      // Separate tasks, since the first and the last block while other nodes are unreachable.
+      service.runPeriodically(service::tryRefresh);
+      service.runPeriodically(service::refreshRootTokenIds);
+      service.runPeriodically(() -> survey.fetchRevocations(listKnownAddresses.get()));
       scheduler.execute(service::notifyAtListExpiry);
     }
     return service;
@@ -180,7 +188,8 @@ public final class TokenService implements AutoCloseable {
       // The value is not quoted, since it can be a whole token.
       throw FoldlakeException.invalidArgument("token_id is not the ID of a token flk_ID_SIGNATURE");
     }
-    if (readRootTokenIds().contains(tokenId)) {
+    refreshRootTokenIds();
+    if (rootTokenIds.contains(tokenId)) {
       throw FoldlakeException.invalidArgument(
           "token_id=%s is a root token that the nodes' credentials list; move admin.token away, run 'foldlake credentials generate', and copy the new file=%s to every node",
           tokenId, RootTokenFile.NAME);
@@ -205,7 +214,7 @@ public final class TokenService implements AutoCloseable {
     List<String> nodeIds = listUnconfirmedNodes.apply(tokenId);
     if (!nodeIds.isEmpty()) {
       throw FoldlakeException.invalidArgument(
-          "token_id=%s is refused only while the coordinators keep their state, because nodes=%s still list it or do not answer; copy the new file=%s to them and start them, or remove them with cluster remove, then revoke it again",
+          "token_id=%s can work again after a loss of all coordinators, because nodes=%s still list it or do not answer; copy the new file=%s to them and start them, or remove them with cluster remove, then revoke it again",
           tokenId, nodeIds, RootTokenFile.NAME);
     }
     return !hasRecord;
@@ -225,7 +234,12 @@ public final class TokenService implements AutoCloseable {
 
   Grants getKnownGrants(String tokenId) {
     TokenList list = knownList;
-    return list == null ? Grants.NONE : list.getGrants(tokenId);
+    return list == null ? Grants.NONE : getGrants(list, tokenId);
+  }
+
+  private Grants getGrants(TokenList list, String tokenId) {
+    boolean isValidRoot = rootTokenIds.contains(tokenId) && !revokedRootTokens.containsId(tokenId);
+    return list.grants().getOrDefault(tokenId, isValidRoot ? Grants.ALL : Grants.NONE);
   }
 
   String getKnownName(String tokenId) {
@@ -249,7 +263,7 @@ public final class TokenService implements AutoCloseable {
       checkToken(tokenId, false);
       return getKnownGrants(tokenId);
     }
-    Grants grants = unconfirmedListReader.getValue().getGrants(tokenId);
+    Grants grants = getGrants(unconfirmedListReader.getValue(), tokenId);
     if (grants.equals(Grants.NONE)) {
       throw createRevokedError(tokenId);
     }
@@ -263,12 +277,13 @@ public final class TokenService implements AutoCloseable {
       return getKnownGrants(tokenId);
     }
     var _ = checkUnconfirmedToken(tokenId);
-    return unconfirmedListReader.getValue().getGrants(tokenId);
+    return getGrants(unconfirmedListReader.getValue(), tokenId);
   }
 
   private TokenList readUnconfirmedList() {
+    refreshRootTokenIds();
     List<TokenState> states = coordinator.listUnconfirmedTokens();
-    return new TokenList(states, parseGrants(states), readRootTokenIds(), scheduler.getNanoTime());
+    return new TokenList(states, parseGrants(states), scheduler.getNanoTime());
   }
 
   void checkToken(String tokenId) {
@@ -281,7 +296,7 @@ public final class TokenService implements AutoCloseable {
     }
     if ((getKnownGrants(tokenId).equals(Grants.NONE)
             || (requiresRecentList && isListOlderThan(MAX_LIST_AGE)))
-        && listReader.getValue().getGrants(tokenId).equals(Grants.NONE)) {
+        && getGrants(listReader.getValue(), tokenId).equals(Grants.NONE)) {
       throw createRevokedError(tokenId);
     }
   }
@@ -315,7 +330,11 @@ public final class TokenService implements AutoCloseable {
   @SuppressWarnings("ReferenceEquality") // The coordinator's client repeats an unchanged list.
   private TokenList readList() {
     long startNanos = scheduler.getNanoTime();
+    refreshRootTokenIds();
     List<TokenState> states = coordinator.listTokens();
+    states.stream()
+        .filter(token -> token.rights().isEmpty() && TokenKey.isRootId(token.tokenId()))
+        .forEach(token -> revokedRootTokens.addId(token.tokenId()));
     TokenList previous = knownList;
     var list =
         new TokenList(
@@ -323,18 +342,17 @@ public final class TokenService implements AutoCloseable {
             previous != null && previous.states() == states
                 ? previous.grants()
                 : parseGrants(states),
-            readRootTokenIds(),
             startNanos);
     knownList = list;
     return list;
   }
 
-  private Set<String> readRootTokenIds() {
+  private synchronized void refreshRootTokenIds() {
     try {
-      return rootTokenFile.readIds();
+      rootTokenIds = rootTokenFile.readIds();
     } catch (IOException e) {
       LOG.warn("No root token is accepted: {}", e.toString());
-      return Set.of();
+      rootTokenIds = Set.of();
     }
   }
 
@@ -356,13 +374,18 @@ public final class TokenService implements AutoCloseable {
     }
   }
 
-  private void refreshPeriodically() {
+  /** Runs {@code task}, and then the listeners, every second until the service is closed. */
+  private void runPeriodically(Runnable task) {
+    scheduler.execute(() -> runAndReschedule(task));
+  }
+
+  private void runAndReschedule(Runnable task) {
     if (!isClosed) {
       try {
-        tryRefresh();
+        task.run();
         refreshListeners.forEach(Runnable::run);
       } finally {
-        scheduler.schedule(REFRESH_INTERVAL, this::refreshPeriodically);
+        scheduler.schedule(REFRESH_INTERVAL, () -> runAndReschedule(task));
       }
     }
   }

@@ -8,6 +8,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.rpc.NettyTransport;
+import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
@@ -63,10 +64,15 @@ class TokenServiceTest {
     return new TokenService(
         key,
         new RootTokenFile(directory),
+        openRevocations(directory),
         tokenId -> listUnconfirmedNodes.apply(tokenId),
         createStub(Coordinator.class, this::callCoordinator),
         createStub(Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis),
         refreshesOnDemand);
+  }
+
+  private static RevokedRootTokens openRevocations(Path dataDirectory) {
+    return new RevokedRootTokens(new LocalDisk(dataDirectory));
   }
 
   private Object callCoordinator(String method, Object[] arguments) {
@@ -133,17 +139,46 @@ class TokenServiceTest {
                   peer.getLocalAddress(),
                   "n2",
                   failingPeer.getLocalAddress()));
-      var _ = new RootTokenSurvey(peer, () -> addresses, peerFile);
+      var _ = new RootTokenSurvey(peer, () -> addresses, peerFile, openRevocations(peerDirectory));
       listUnconfirmedNodes =
-          new RootTokenSurvey(local, () -> addresses, localFile)::listUnconfirmedNodes;
+          new RootTokenSurvey(local, () -> addresses, localFile, openRevocations(directory))
+              ::listUnconfirmedNodes;
 
       assertThatThrownBy(() -> revokeToken(ROOT_ID)).hasMessageContaining("nodes=[n1, n2]");
       assertThat(records).containsOnlyKeys(ROOT_ID);
       peerFile.replaceUnlessListed(newId);
       assertThatThrownBy(() -> revokeToken(ROOT_ID)).hasMessageContaining("nodes=[n2]");
+      assertThat(openRevocations(peerDirectory).listIds()).containsExactly(ROOT_ID);
+      RevokedRootTokens fetched = openRevocations(peerDirectory.resolve("new"));
+      new RootTokenSurvey(failingPeer, () -> addresses, peerFile, fetched)
+          .fetchRevocations(List.of(peer.getLocalAddress()));
+      assertThat(fetched.listIds()).containsExactly(ROOT_ID);
       addresses.remove("n2");
       assertThat(revokeToken(ROOT_ID)).isFalse();
     }
+  }
+
+  @Test
+  void refusesARevokedRootTokenThatAnOldFileListsAfterTheCoordinatorsAreLost() throws IOException {
+    new RootTokenFile(directory).replaceUnlessListed("root" + TokenKey.generateTokenId());
+    assertThat(revokeToken(ROOT_ID)).isTrue();
+    records.clear();
+    new RootTokenFile(directory).replaceUnlessListed(ROOT_ID);
+    gateway = createService(false);
+    assertThatThrownBy(() -> authenticateToken(key.formatToken(ROOT_ID)))
+        .hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void noticesAChangedRootTokenFileWithoutACoordinator() throws IOException {
+    gateway = createService(true);
+    Caller former = authenticateToken(key.formatToken(ROOT_ID));
+    isCoordinatorDown = true;
+    String newId = "root" + TokenKey.generateTokenId();
+    new RootTokenFile(directory).replaceUnlessListed(newId);
+    nowNanos += TokenService.REFRESH_INTERVAL.toNanos() + 1;
+    assertThat(authenticateToken(key.formatToken(newId)).hasClusterRight(Right.ADMIN)).isTrue();
+    assertThat(former.findRejection()).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test
@@ -294,6 +329,7 @@ class TokenServiceTest {
         new TokenService(
             key,
             new RootTokenFile(directory),
+            openRevocations(directory),
             _ -> List.of(),
             createStub(Coordinator.class, this::callCoordinator),
             scheduler,

@@ -155,6 +155,7 @@ class ClientCommandsTest extends RunningClusterTest {
     assertThat(cluster.runJsonCommand("consumer", "list", "consumed").at("/0/snapshot_id").asLong())
         .isGreaterThanOrEqualTo(snapshotId);
     cluster.runCommand("consumer", "set", "consumed", "billing", "0");
+    cluster.runCommand("consumer", "set", "--owner", "job", "consumed", "billing");
     assertThat(table.findConsumer("billing").orElseThrow().snapshotId()).isZero();
     assertThat(cluster.runCommand("cluster", "status"))
         .containsPattern("consumed +billing +0")
