@@ -82,8 +82,8 @@ def test_a_refused_follower_creates_no_consumer(table, expiring_table):
 def test_pinned_snapshot_is_scanned_by_buckets(expiring_table):
     expiring_table.pin_snapshot("export", 1)
     expiring_table.delete_rows(range(100))
-    expire_snapshots(expiring_table, "earliest_snapshot_id", 1)
-    assert expiring_table.describe_table()["earliest_snapshot_id"] == 1
+    expire_snapshots(expiring_table, "earliest_snapshot_id", 3)
+    assert expiring_table.describe_table()["earliest_after_snapshot_id"] <= 1
 
     parts = [
         expiring_table.scan_rows(snapshot_id=1, buckets=part).to_arrow() for part in ([], [3], [2, 0, 1])

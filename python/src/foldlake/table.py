@@ -270,7 +270,7 @@ class Table:
         self._reference.update_consumer("delete_consumer", consumer)
 
     def pin_snapshot(self, pin: str, snapshot_id: int | str) -> None:
-        """Keep a retained snapshot, later ones and their changelog for one hour. Repeat it to renew."""
+        """Keep a retained snapshot and the changelog after it for one hour. Repeat it to renew."""
         self._reference.run_conditional_action(
             "pin_snapshot", "pin", pin, snapshot_id=self._resolve_position(snapshot_id)
         )

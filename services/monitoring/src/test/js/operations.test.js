@@ -188,7 +188,7 @@ test("shows the snapshots that an Iceberg reader holds, and releases them", () =
     await cluster.runCommand("table", "compact", "loaded");
     assert.match((await cluster.runCommand("table", "expire", "loaded")).stdout, /snapshots 1 to/);
     await page.goto("/console/#table=loaded");
-    await waitForText(page, "#table-storage", "keep snapshot 1 and all later ones for up to 1h");
+    await waitForText(page, "#table-storage", "keep snapshot 1 for up to 1h");
     await waitForText(
       page,
       "#problems code",

@@ -46,7 +46,8 @@ public record ClusterDiagnosis(
    * @param heldChangelogBytes of the changelog that would have expired without consumers, in
    *     addition to {@code changelogBytes}
    * @param heldBy the one of those consumers that lags most
-   * @param pinnedSnapshotId the snapshot from which Iceberg readers or clients' pins prevent expiry
+   * @param pinnedSnapshotId the earliest snapshot that a pin keeps past its retention
+   * @param pinnedBy the holder of that pin
    */
   public record TableDisk(
       String table,
@@ -56,7 +57,8 @@ public record ClusterDiagnosis(
       long heldChangelogBytes,
       @Nullable String heldBy,
       @Nullable Long pinnedSnapshotId,
-      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis) {
+      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis,
+      @Nullable String pinnedBy) {
     public long sumBytes() {
       return liveBytes + snapshotBytes + changelogBytes + heldChangelogBytes;
     }

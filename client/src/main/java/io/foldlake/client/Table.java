@@ -428,8 +428,8 @@ public final class Table {
   }
 
   /**
-   * Keeps a retained snapshot, the later ones and their changelog for one hour from now. Repeating
-   * the call renews the pin.
+   * Keeps a retained snapshot, and the changelog after it as a consumer does, for one hour from
+   * now. Repeating the call renews the pin.
    */
   public void pinSnapshot(String pin, long snapshotId) {
     pinSnapshot(pin, ChangelogPosition.ofUnknownTable(snapshotId));

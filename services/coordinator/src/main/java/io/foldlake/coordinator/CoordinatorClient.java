@@ -368,7 +368,7 @@ public final class CoordinatorClient implements Coordinator {
                     pinId,
                     snapshotId,
                     leaseDuration.toMillis(),
-                    PinKind.CLIENT,
+                    PinKind.CLIENT_SNAPSHOT,
                     expectedVersion,
                     requester));
     if (snapshotId != null) {

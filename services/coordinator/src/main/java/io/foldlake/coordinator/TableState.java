@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param timestampFloor no snapshot after the head gets an earlier cluster time
  * @param deletionVersion the state version of the last deletion of a consumer, tag or client pin
  * @param pinnedSnapshotIds those of the pins of kind {@link PinKind#SINGLE_SNAPSHOT}
+ * @param readableSnapshotIds those of the kinds {@link PinKind#CLIENT_SNAPSHOT} and {@link
+ *     PinKind#LONG_READ}
  * @param unconfirmedReason why the head may be outdated. While it is set, the table is not served
  */
 public record TableState(
@@ -47,10 +49,13 @@ public record TableState(
     long timestampFloor,
     long deletionVersion,
     List<Long> pinnedSnapshotIds,
+    List<Long> readableSnapshotIds,
     @Nullable String unconfirmedReason) {
   public TableState {
     // Records of format versions 1 to 3 lack the field.
     pinnedSnapshotIds = Objects.requireNonNullElse(pinnedSnapshotIds, List.of());
+    // Records of format versions 1 to 5 lack the field.
+    readableSnapshotIds = Objects.requireNonNullElse(readableSnapshotIds, List.of());
   }
 
   /**
@@ -96,6 +101,7 @@ public record TableState(
         head.timestampFloor,
         retention.deletionVersion,
         retention.pinnedSnapshotIds,
+        retention.readableSnapshotIds,
         head.unconfirmedReason);
   }
 
@@ -128,10 +134,19 @@ public record TableState(
       SortedMap<String, ConsumerPosition> consumers,
       SortedMap<String, Long> tags,
       long deletionVersion,
-      List<Long> pinnedSnapshotIds) {
+      List<Long> pinnedSnapshotIds,
+      List<Long> readableSnapshotIds) {
     public static final RetentionState INITIAL =
         new RetentionState(
-            0, 0, 0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), 0, List.of());
+            0,
+            0,
+            0,
+            0,
+            Collections.emptySortedMap(),
+            Collections.emptySortedMap(),
+            0,
+            List.of(),
+            List.of());
   }
 
   public TableIdentity getIdentity() {
@@ -153,7 +168,8 @@ public record TableState(
         consumers,
         tags,
         deletionVersion,
-        pinnedSnapshotIds);
+        pinnedSnapshotIds,
+        readableSnapshotIds);
   }
 
   public TableState replaceName(String newName) {
@@ -174,7 +190,8 @@ public record TableState(
             consumers,
             tags,
             deletionVersion,
-            pinnedSnapshotIds);
+            pinnedSnapshotIds,
+            readableSnapshotIds);
     return new TableState(getIdentity(), getHead(), retention);
   }
 
@@ -211,19 +228,20 @@ public record TableState(
     return new TableState(getIdentity(), head, getRetention());
   }
 
-  /**
-   * Returns the ascending ids of the snapshots that tags, consumers and their running reads keep.
-   */
+  /** Returns the ascending ids of the snapshots that tags, consumers and pins keep. */
   public List<Long> listKeptSnapshotIds() {
-    return Stream.concat(streamKeptSnapshotIds(), pinnedSnapshotIds.stream())
+    return Stream.of(
+            streamKeptSnapshotIds(), pinnedSnapshotIds.stream(), readableSnapshotIds.stream())
+        .flatMap(ids -> ids)
         .distinct()
         .sorted()
         .toList();
   }
 
-  /** Returns whether a tag or a consumer keeps the snapshot readable, whatever the floor. */
+  /** Returns whether a tag, consumer or pin keeps the snapshot readable, whatever the floor. */
   public boolean isSnapshotKept(long snapshotId) {
-    return streamKeptSnapshotIds().anyMatch(keptId -> keptId == snapshotId);
+    return readableSnapshotIds.contains(snapshotId)
+        || streamKeptSnapshotIds().anyMatch(keptId -> keptId == snapshotId);
   }
 
   private Stream<Long> streamKeptSnapshotIds() {

@@ -186,6 +186,7 @@ final class FakeTable {
             0,
             0,
             List.of(),
+            List.of(),
             null),
         null);
   }

@@ -11,6 +11,7 @@ import io.foldlake.coordinator.CatalogHistory.PossibleLoss;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
+import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.monitoring.ClusterReport.FileState;
@@ -164,7 +165,7 @@ public final class ClusterInspector {
         Futures.join(activity));
   }
 
-  /** Returns the pins at which expiry has stopped, by table name. */
+  /** Returns the pins that keep a snapshot past its retention, by table name. */
   private Map<String, ClusterReport.Pin> findHoldingPins(Catalog catalog) {
     Map<String, ClusterReport.Pin> pins = new TreeMap<>();
     for (TableState state : catalog.tables()) {
@@ -176,7 +177,17 @@ public final class ClusterInspector {
             pin.renewedAtMillis() + pin.leaseMillis() - membership.getClusterTimeMillis();
         pins.put(
             state.tableName(),
-            new ClusterReport.Pin(pin.snapshotId(), Math.max(0, expiresInMillis)));
+            new ClusterReport.Pin(
+                pin.snapshotId(), Math.max(0, expiresInMillis), pin.describeHolder()));
+      } else {
+        Stream.concat(state.readableSnapshotIds().stream(), state.pinnedSnapshotIds().stream())
+            .filter(snapshotId -> snapshotId < state.snapshotFloor())
+            .min(Long::compare)
+            .ifPresent(snapshotId ->
+                pins.put(
+                    state.tableName(),
+                    new ClusterReport.Pin(
+                        snapshotId, PinKind.READ_LEASE.toMillis(), "a running read")));
       }
     }
     return pins;

@@ -109,9 +109,10 @@ record ClusterReport(
   }
 
   /**
-   * The earliest snapshot that pins keep from expiring, and the time until the last of them ends.
+   * The earliest snapshot that pins keep from expiring, the time until the last of them ends unless
+   * it is renewed, and who holds the earliest.
    */
-  record Pin(long snapshotId, long expiresInMillis) {}
+  record Pin(long snapshotId, long expiresInMillis, String holder) {}
 
   /**
    * @param delayedBucketCount the buckets with so many runs that their commits are paced

@@ -418,12 +418,13 @@ final class Diagnosis {
         && table.usage().snapshotBytes() > table.usage().liveBytes()) {
       addProblem(
           Code.SNAPSHOTS_PINNED,
-          "Iceberg readers or divided scans keep table \"%s\" from snapshot %d on, for up to %s more. Its earlier snapshots take more space than its latest."
+          "Pins keep table \"%s\" from snapshot %d on, for %s more unless they are renewed. The earliest holder: %s. The table's earlier snapshots take more space than its latest."
               .formatted(
                   table.name(),
                   table.pin().snapshotId(),
-                  Durations.formatDuration(table.pin().expiresInMillis())),
-          "The pins expire by themselves. To release those of Iceberg readers now, which can fail their running queries, run:",
+                  Durations.formatDuration(table.pin().expiresInMillis()),
+                  table.pin().holder()),
+          "The pins expire by themselves, and revoking the last token of a name ends its pins. To release those of Iceberg readers now, which can fail their running queries, run:",
           formatCommand("table expire --release-iceberg-pins", table.name()));
     }
   }

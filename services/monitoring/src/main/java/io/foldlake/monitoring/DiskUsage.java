@@ -30,7 +30,8 @@ record DiskUsage(List<NodeDisk> nodes, List<TableDisk> tables) {
       @JsonProperty("held_changelog_bytes") long heldChangelogBytes,
       @JsonProperty("held_by") @Nullable String holdingConsumer,
       @JsonProperty("pinned_snapshot_id") @Nullable Long pinnedSnapshotId,
-      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis) {}
+      @JsonProperty("pin_expires_in_ms") @Nullable Long pinExpiresInMillis,
+      @JsonProperty("pinned_by") @Nullable String pinHolder) {}
 
   /** Omits the tables whose audit has not finished. */
   static DiskUsage computeUsage(ClusterReport report) {
@@ -72,6 +73,7 @@ record DiskUsage(List<NodeDisk> nodes, List<TableDisk> tables) {
             usage.heldChangelogBytes(),
             usage.holdingConsumer(),
             pin == null ? null : pin.snapshotId(),
-            pin == null ? null : pin.expiresInMillis());
+            pin == null ? null : pin.expiresInMillis(),
+            pin == null ? null : pin.holder());
   }
 }

@@ -47,7 +47,7 @@ record CatalogCopy(
   private static final Pattern NAME =
       Pattern.compile(NAMESPACE + "/([0-2])/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
   private static final RecordEnvelope<CatalogCopy> ENVELOPE =
-      new RecordEnvelope<>("FLCC", 5, CatalogCopy.class);
+      new RecordEnvelope<>("FLCC", 6, CatalogCopy.class);
 
   /** The index of the constant is the placement key of the name. */
   enum Kind {

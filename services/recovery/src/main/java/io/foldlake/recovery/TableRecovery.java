@@ -395,7 +395,10 @@ final class TableRecovery {
             consumers,
             tags,
             copy.deletionVersion(),
-            List.of()));
+            List.of(),
+            copy.readableSnapshotIds().stream()
+                .filter(id -> id <= headId && isComplete(head, headId, headId, List.of(id)))
+                .toList()));
   }
 
   /**

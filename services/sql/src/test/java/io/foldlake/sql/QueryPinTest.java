@@ -50,6 +50,7 @@ class QueryPinTest {
         0,
         0,
         List.of(),
+        List.of(),
         null);
   }
 

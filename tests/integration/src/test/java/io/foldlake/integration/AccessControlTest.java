@@ -58,6 +58,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every port of a secured cluster with no token, a wrong token and too few rights. */
 @Timeout(300)
@@ -616,6 +617,21 @@ class AccessControlTest {
 
   private static String getActionOutcome(StockFlightClient client, String action, String fields) {
     return getOutcome(client, _ -> client.runAction(action, "{" + fields + "}"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "writer ids have no owner", withExceptions = AssertionError.class)
+  void refusesTheTakeoverOfAnotherTokenNamesWriter() {
+    cluster.createTable("fenced", ROWS);
+    List<String> outcomes = new ArrayList<>();
+    for (String tokenName : List.of("loader", "other")) {
+      String token = cluster.admin.createToken(tokenName, Map.of("fenced", "write")).token();
+      try (StockFlightClient client = cluster.openStockClient(1, token)) {
+        outcomes.add(
+            getActionOutcome(client, "resume_writer", "'table':'fenced','writer_id':'loader'"));
+      }
+    }
+    assertThat(outcomes).containsExactly("OK", "PERMISSION_DENIED");
   }
 
   @Test

@@ -143,9 +143,11 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
     }
     if (table.pinExpiresInMillis() != null) {
       holders.add(
-          "pins from snapshot %d for %s"
+          "pins from snapshot %d for %s (%s)"
               .formatted(
-                  table.pinnedSnapshotId(), Durations.formatDuration(table.pinExpiresInMillis())));
+                  table.pinnedSnapshotId(),
+                  Durations.formatDuration(table.pinExpiresInMillis()),
+                  table.pinnedBy()));
     }
     return holders.toString();
   }

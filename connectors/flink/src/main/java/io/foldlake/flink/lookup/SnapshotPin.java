@@ -36,7 +36,7 @@ final class SnapshotPin {
   private void renewPin() {
     renewedNanos = System.nanoTime();
     try {
-      // A pin also keeps every later snapshot, and a tag does not.
+      // A pin also keeps the later changelog, and a tag does not.
       if (table.listTags().stream().noneMatch(tag -> tag.snapshotId() == snapshotId)) {
         table.pinSnapshot(name, table.createPosition(snapshotId));
       }

@@ -254,7 +254,15 @@ public sealed interface Command {
 
   record PutToken(TokenState token) implements Command {}
 
-  record DeleteToken(String tokenId) implements Command {}
+  /**
+   * With {@code endsPins}, which is false in the entries of format versions 1 to 5, the last token
+   * of a name takes that name's pins with it.
+   */
+  record DeleteToken(String tokenId, boolean endsPins) implements Command {
+    public DeleteToken(String tokenId) {
+      this(tokenId, true);
+    }
+  }
 
   /**
    * Adds or updates a node. A known node keeps its draining flag. All nodes have one {@code

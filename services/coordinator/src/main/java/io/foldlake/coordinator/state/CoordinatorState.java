@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
-      new RecordEnvelope<>("FLCS", 5, Image.class);
+      new RecordEnvelope<>("FLCS", 6, Image.class);
 
   /** Exceeds the number of entries that can follow the last stored catalog. */
   private static final long RESTORE_VERSION_GAP = 1_000_000_000;
@@ -162,7 +162,10 @@ public final class CoordinatorState {
           yield Outcome.APPLIED;
         }
         case Command.DeleteToken command -> {
-          tokens.remove(command.tokenId());
+          TokenState token = tokens.remove(command.tokenId());
+          if (token != null && command.endsPins()) {
+            deletePinsUnlessNameRemains(token.name());
+          }
           tokenChangeVersion = version;
           yield Outcome.APPLIED;
         }
@@ -192,6 +195,15 @@ public final class CoordinatorState {
       };
     } catch (FoldlakeException e) {
       return Outcome.createFailure(e.getCode(), e.getDetail());
+    }
+  }
+
+  private void deletePinsUnlessNameRemains(String tokenName) {
+    if (tokens.values().stream().noneMatch(token -> token.name().equals(tokenName))) {
+      for (TableRecord table : tablesById.values()) {
+        table.deletePinsOfOwner(tokenName, timeMillis, version);
+        viewVersion = Math.max(viewVersion, table.getAssignedVersion());
+      }
     }
   }
 

@@ -13,12 +13,16 @@ import io.foldlake.coordinator.TableState.ConsumerPosition;
 import io.foldlake.coordinator.TableState.RetentionState;
 import io.foldlake.coordinator.TableState.TableHead;
 import io.foldlake.coordinator.TableState.TableIdentity;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +39,29 @@ final class TableRecord {
   /** Exceeds the number of terms that a table begins between two catalog copies. */
   private static final long UNCOPIED_TERM_GAP = 1000;
 
+  /** For this long after its creation, a pin is renewable even beyond {@code consumer_max_lag}. */
+  private static final long MAX_LAGGING_PIN_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** {@code createdAtMillis} is 0 except for {@link PinKind#CLIENT_SNAPSHOT}. */
   record Pin(
       long snapshotId,
       long renewedAtMillis,
       long leaseMillis,
       @Nullable PinKind kind,
       long version,
-      @Nullable String owner) {
+      @Nullable String owner,
+      long createdAtMillis) {
+    /** Returns whether the pin also keeps all later snapshots. */
+    boolean holdsFloor() {
+      return kind == null || kind == PinKind.CLIENT || kind == PinKind.READ;
+    }
+
+    PinSummary createSummary(String pinId) {
+      Long icebergSnapshotId = pinId.startsWith(PinSummary.ICEBERG_PIN_PREFIX) ? snapshotId : null;
+      return new PinSummary(
+          snapshotId, renewedAtMillis, leaseMillis, pinId, owner, icebergSnapshotId);
+    }
+
     /** A backward clock jump also ends the lease, so that it cannot block expiry indefinitely. */
     boolean hasExpired(long timeMillis) {
       return Math.abs(timeMillis - renewedAtMillis) > leaseMillis;
@@ -72,7 +92,8 @@ final class TableRecord {
   private final TableState initialState;
   private final SortedMap<String, Pin> pins;
   private final DeletionVersions deletions;
-  private List<Long> pinnedSnapshotIds;
+  private List<Long> pinnedSnapshotIds = List.of();
+  private List<Long> readableSnapshotIds = List.of();
   private long timestampFloor;
   private TableIdentity identity;
   private @Nullable String committerNodeId;
@@ -94,11 +115,15 @@ final class TableRecord {
     initialState = image.state();
     pins = new TreeMap<>(image.pins());
     // The files of a snapshot that a restored state does not keep can be deleted already.
+    Set<Long> keptIds = Set.copyOf(initialState.listKeptSnapshotIds());
     pins.values()
         .removeIf(pin ->
-            pin.kind() == PinKind.SINGLE_SNAPSHOT
-                && !image.state().listKeptSnapshotIds().contains(pin.snapshotId()));
-    pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+            !pin.holdsFloor()
+                && !keptIds.contains(pin.snapshotId())
+                && (pin.kind() == PinKind.SINGLE_SNAPSHOT
+                    || pin.snapshotId() < initialState.snapshotFloor()
+                    || pin.snapshotId() > initialState.headSnapshotId()));
+    updatePinnedSnapshotIds();
     deletions = new DeletionVersions(image.deletions(), initialState.deletionVersion());
     timestampFloor = initialState.timestampFloor();
     identity = initialState.getIdentity();
@@ -165,7 +190,20 @@ final class TableRecord {
               lostPins.leaseMillis(),
               null,
               0,
-              null));
+              null,
+              0));
+      for (long snapshotId : state.readableSnapshotIds()) {
+        restoredPins.put(
+            "restored-" + snapshotId,
+            new Pin(
+                snapshotId,
+                lostPins.renewedAtMillis(),
+                lostPins.leaseMillis(),
+                PinKind.CLIENT_SNAPSHOT,
+                0,
+                null,
+                lostPins.renewedAtMillis()));
+      }
     }
     return new TableRecord(
         new Image(
@@ -174,11 +212,15 @@ final class TableRecord {
 
   /** Leaves out the pins of running reads, which end with their gateways. */
   Optional<PinSummary> summarizePins(long timeMillis) {
-    return pins.values().stream()
-        .filter(pin ->
-            (pin.kind() == null || pin.kind() == PinKind.CLIENT) && !pin.hasExpired(timeMillis))
-        .map(pin -> new PinSummary(pin.snapshotId(), pin.renewedAtMillis(), pin.leaseMillis()))
+    return pins.entrySet().stream()
+        .filter(entry -> entry.getValue().kind() == null || isClientKind(entry.getValue().kind()))
+        .filter(entry -> !entry.getValue().hasExpired(timeMillis))
+        .map(entry -> entry.getValue().createSummary(entry.getKey()))
         .reduce(PinSummary::mergeSummary);
+  }
+
+  private static boolean isClientKind(@Nullable PinKind kind) {
+    return kind == PinKind.CLIENT || kind == PinKind.CLIENT_SNAPSHOT;
   }
 
   /**
@@ -219,7 +261,8 @@ final class TableRecord {
             consumers,
             tags,
             deletions.getLatestVersion(),
-            pinnedSnapshotIds));
+            pinnedSnapshotIds,
+            readableSnapshotIds));
   }
 
   TableAssignment getAssignment() {
@@ -353,15 +396,18 @@ final class TableRecord {
     removeExpiredPins(timeMillis);
     long snapshotLimit = Math.min(command.snapshotFloor(), headSnapshotId);
     for (Pin pin : pins.values()) {
-      if (pin.kind() != PinKind.SINGLE_SNAPSHOT) {
+      if (pin.holdsFloor()) {
         snapshotLimit = Math.min(snapshotLimit, pin.snapshotId());
       }
     }
     snapshotFloor = Math.max(snapshotFloor, snapshotLimit);
     long changelogLimit = Math.min(command.changelogFloor(), snapshotFloor);
-    for (ConsumerPosition consumer : consumers.values()) {
-      if (consumer.snapshotId() >= Math.max(changelogFloor, command.minimumConsumerSnapshotId())) {
-        changelogLimit = Math.min(changelogLimit, consumer.snapshotId());
+    List<Long> positions =
+        new ArrayList<>(listSnapshotIds(pin -> pin.kind() == PinKind.CLIENT_SNAPSHOT));
+    consumers.values().forEach(consumer -> positions.add(consumer.snapshotId()));
+    for (long position : positions) {
+      if (position >= Math.max(changelogFloor, command.minimumConsumerSnapshotId())) {
+        changelogLimit = Math.min(changelogLimit, position);
       }
     }
     changelogFloor = Math.max(changelogFloor, changelogLimit);
@@ -374,7 +420,7 @@ final class TableRecord {
     }
     orphanFloor = Math.max(orphanFloor, Math.min(command.orphanFloor(), collectionEpoch));
     collectionEpoch++;
-    if (!pinnedSnapshotIds.isEmpty()) {
+    if (!pinnedSnapshotIds.isEmpty() || !readableSnapshotIds.isEmpty()) {
       // The floors of an idle table do not rise, and a failed gateway does not delete its pins.
       removeExpiredPins(timeMillis);
     }
@@ -456,17 +502,22 @@ final class TableRecord {
   }
 
   private Outcome setPin(Command.SetPin command, long timeMillis, long version) {
-    if (command.kind() != PinKind.SINGLE_SNAPSHOT
-        || !getState().listKeptSnapshotIds().contains(command.snapshotId())) {
-      checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
-    }
+    Pin previous = findLivePin(command.pinId(), timeMillis);
+    Pin renewed =
+        previous != null
+                && previous.kind() == PinKind.CLIENT_SNAPSHOT
+                && previous.snapshotId() == command.snapshotId()
+            ? previous
+            : null;
+    checkPinnedSnapshot(
+        command,
+        renewed != null && timeMillis - renewed.createdAtMillis() <= MAX_LAGGING_PIN_MILLIS);
     if (command.leaseMillis() <= 0) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "leaseMillis=%d must be positive".formatted(command.leaseMillis()));
     }
     String subject = "pin=" + command.pinId();
-    Pin previous = findLivePin(command.pinId(), timeMillis);
     String owner =
         authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
     long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
@@ -480,7 +531,11 @@ final class TableRecord {
         Limits.checkLimit("pinCount", pinCount + 1, Limits.MAX_PIN_COUNT);
       }
     }
-    long pinVersion = command.kind() == PinKind.CLIENT ? version : 0;
+    long createdAtMillis =
+        command.kind() != PinKind.CLIENT_SNAPSHOT
+            ? 0
+            : renewed == null ? timeMillis : renewed.createdAtMillis();
+    long pinVersion = isClientKind(command.kind()) ? version : 0;
     pins.put(
         command.pinId(),
         new Pin(
@@ -489,9 +544,10 @@ final class TableRecord {
             command.leaseMillis(),
             command.kind(),
             pinVersion,
-            owner));
-    if (command.kind() == PinKind.SINGLE_SNAPSHOT) {
-      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+            owner,
+            createdAtMillis));
+    if (command.kind() != null && command.kind() != PinKind.READ) {
+      updatePinnedSnapshotIds();
     }
     return createNameOutcome(true, pinVersion);
   }
@@ -505,14 +561,44 @@ final class TableRecord {
     if (isOutdated(command.expectedVersion(), previousVersion)) {
       return createNameOutcome(false, previousVersion);
     }
-    Pin removed = pins.remove(command.pinId());
-    if (removed != null && removed.kind() == PinKind.SINGLE_SNAPSHOT) {
-      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
-      if (!getState().isSnapshotKept(removed.snapshotId())) {
+    removePin(command.pinId(), timeMillis, version);
+    return finishDeletion(subject, command.requester() != null, version);
+  }
+
+  void deletePinsOfOwner(String owner, long timeMillis, long version) {
+    for (String pinId : List.copyOf(pins.keySet())) {
+      if (owner.equals(Objects.requireNonNull(pins.get(pinId)).owner())) {
+        removePin(pinId, timeMillis, version);
+        deletions.recordDeletion("pin=" + pinId, version);
+        modifiedVersion = version;
+      }
+    }
+  }
+
+  private void removePin(String pinId, long timeMillis, long version) {
+    Pin removed = pins.remove(pinId);
+    if (removed != null && !removed.holdsFloor()) {
+      updatePinnedSnapshotIds();
+      if (!getState().isSnapshotKept(removed.snapshotId())
+          && (removed.kind() == PinKind.SINGLE_SNAPSHOT || removed.snapshotId() < snapshotFloor)) {
         scheduleMaintenance(timeMillis + RELEASE_DELAY_MILLIS, version);
       }
     }
-    return finishDeletion(subject, command.requester() != null, version);
+  }
+
+  /**
+   * A client cannot pin a snapshot whose changelog has expired, except by a recent pin's renewal.
+   */
+  private void checkPinnedSnapshot(Command.SetPin command, boolean isRecentPin) {
+    long snapshotId = command.snapshotId();
+    if (command.kind() == PinKind.CLIENT_SNAPSHOT && readableSnapshotIds.contains(snapshotId)) {
+      if (!isRecentPin) {
+        checkSnapshot(snapshotId, "changelogFloor", changelogFloor);
+      }
+    } else if ((command.kind() != PinKind.SINGLE_SNAPSHOT && command.kind() != PinKind.LONG_READ)
+        || !getState().listKeptSnapshotIds().contains(snapshotId)) {
+      checkSnapshot(snapshotId, "snapshotFloor", snapshotFloor);
+    }
   }
 
   private @Nullable Pin findLivePin(String pinId, long timeMillis) {
@@ -522,16 +608,18 @@ final class TableRecord {
 
   private void removeExpiredPins(long timeMillis) {
     if (pins.values().removeIf(pin -> pin.hasExpired(timeMillis))) {
-      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+      updatePinnedSnapshotIds();
     }
   }
 
-  private static List<Long> listPinnedSnapshotIds(SortedMap<String, Pin> pins) {
-    return pins.values().stream()
-        .filter(pin -> pin.kind() == PinKind.SINGLE_SNAPSHOT)
-        .map(Pin::snapshotId)
-        .distinct()
-        .toList();
+  private void updatePinnedSnapshotIds() {
+    pinnedSnapshotIds = listSnapshotIds(pin -> pin.kind() == PinKind.SINGLE_SNAPSHOT);
+    readableSnapshotIds =
+        listSnapshotIds(pin -> !pin.holdsFloor() && pin.kind() != PinKind.SINGLE_SNAPSHOT);
+  }
+
+  private List<Long> listSnapshotIds(Predicate<Pin> filter) {
+    return pins.values().stream().filter(filter).map(Pin::snapshotId).distinct().toList();
   }
 
   private Outcome deleteTag(Command.DeleteTag command, long version) {
@@ -553,7 +641,9 @@ final class TableRecord {
     }
     Long taggedSnapshotId = tags.get(command.tagName());
     if (taggedSnapshotId == null) {
-      checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
+      if (!readableSnapshotIds.contains(command.snapshotId())) {
+        checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
+      }
       checkCapacity("tagCount", tags, command.tagName(), Limits.MAX_TAG_COUNT);
       tags = replaceEntry(tags, command.tagName(), command.snapshotId());
     } else if (taggedSnapshotId != command.snapshotId()) {

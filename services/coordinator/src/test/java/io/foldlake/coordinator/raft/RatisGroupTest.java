@@ -77,6 +77,7 @@ class RatisGroupTest {
                   0,
                   0,
                   List.of(),
+                  List.of(),
                   null));
       group.stopAllMembers();
       group.addresses.forEach(group::startMember);

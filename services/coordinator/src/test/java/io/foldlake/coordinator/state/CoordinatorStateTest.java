@@ -354,7 +354,7 @@ class CoordinatorStateTest {
             .hasMessageStartingWith("DATA_UNAVAILABLE");
       }
     }
-    byte[] laterVersion = new RecordEnvelope<>("FLCS", 6, String.class).encodeRecord("");
+    byte[] laterVersion = new RecordEnvelope<>("FLCS", 7, String.class).encodeRecord("");
     assertThatThrownBy(() -> state.restoreSnapshot(laterVersion))
         .isInstanceOf(RecordEnvelope.UnsupportedVersionException.class);
     assertThat(state.encodeSnapshot()).isEqualTo(snapshot);

@@ -154,7 +154,8 @@ class StoredLogWriter {
     applyCommand(new Command.MergeDroppedNames(DroppedNames.Image.ofName("former", 12)));
     applyCommand(
         new Command.RestoreTable(
-            table.markUnconfirmed("damaged manifest"), new PinSummary(3, 990, 60_000)));
+            table.markUnconfirmed("damaged manifest"),
+            new PinSummary(3, 990, 60_000, "client:export", "billing", 4L)));
     applyCommand(
         new Command.MergeHistory(
             new CatalogHistory(

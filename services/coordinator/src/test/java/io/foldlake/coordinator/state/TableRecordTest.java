@@ -3,9 +3,14 @@ package io.foldlake.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.Requester;
+import io.foldlake.coordinator.TokenState;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +118,69 @@ class TableRecordTest {
     assertThat(moveConsumer(Requester.UNRESTRICTED)).isNull();
     assertThat(moveConsumer(new Requester("job", false, null, null, false))).isNull();
     assertThat(state.listTables().getFirst().consumers().get("billing").owner()).isEqualTo("job");
+  }
+
+  private @Nullable ErrorCode pinSnapshot(String pinName, long snapshotId, long timeHours) {
+    var command =
+        new Command.SetPin(
+            TABLE_ID,
+            "client:" + pinName,
+            snapshotId,
+            Duration.ofHours(30).toMillis(),
+            PinKind.CLIENT_SNAPSHOT,
+            null,
+            new Requester("reader", false, null, null));
+    return state
+        .applyEntry(new LogEntry(Duration.ofHours(timeHours).toMillis(), null, command))
+        .errorCode();
+  }
+
+  /** Pins snapshot 1 of 3, and raises both floors as far as possible. */
+  private void pinAndRaiseFloors(long minimumConsumerSnapshotId) {
+    applyCommand(new Command.RaiseTerm(TABLE_ID, 0, "n0"));
+    for (long snapshotId = 1; snapshotId <= 3; snapshotId++) {
+      applyCommand(new Command.UpdateHead(TABLE_ID, 1, snapshotId, "manifest", 0));
+    }
+    assertThat(pinSnapshot("report", 1, 0)).isNull();
+    applyCommand(new Command.RaiseFloors(TABLE_ID, 1, 3, 3, minimumConsumerSnapshotId));
+    state.restoreSnapshot(state.encodeSnapshot());
+  }
+
+  @Test
+  void renewsAPinBeyondConsumerMaxLagOnlyOnItsFirstDay() {
+    pinAndRaiseFloors(2);
+    assertThat(state.listTables().getFirst().changelogFloor()).isEqualTo(3);
+    assertThat(pinSnapshot("second", 1, 1)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(pinSnapshot("report", 1, 23)).isNull();
+    assertThat(pinSnapshot("report", 1, 25)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void keepsAPinnedSnapshotBelowTheFloorThroughARestore() {
+    pinAndRaiseFloors(0);
+    Catalog catalog = state.getCatalog(TABLE_ID);
+    state.restoreSnapshot(new CoordinatorState().encodeSnapshot());
+    applyCommand(
+        new Command.RestoreTable(catalog.tables().getFirst(), catalog.pins().get(TABLE_ID)));
+    assertThat(state.listTables().getFirst().isSnapshotKept(1)).isTrue();
+    assertThat(pinSnapshot("report", 1, 25)).isNull();
+    assertThat(applyCommand(new Command.CreateTag(TABLE_ID, "tag", 1)).isApplied()).isTrue();
+  }
+
+  @Test
+  void endsThePinsOfANameWithItsLastToken() {
+    for (String tokenId : List.of("01", "02")) {
+      applyCommand(
+          new Command.PutToken(
+              new TokenState(tokenId, "reader", new TreeMap<>(Map.of("*", "read")), 0)));
+    }
+    pinAndRaiseFloors(0);
+    applyCommand(new Command.DeleteToken("01"));
+    assertThat(state.getCatalog(TABLE_ID).pins().get(TABLE_ID).describeHolder())
+        .isEqualTo("pin report of token name reader");
+    applyCommand(new Command.DeleteToken("02"));
+    assertThat(state.getCatalog(TABLE_ID).pins()).isEmpty();
+    assertThat(state.listTables().getFirst().listKeptSnapshotIds()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.foldlake.gateway.actions;
 
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.gateway.call.GatewayContext;
 import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.server.api.IcebergPins;
@@ -56,6 +57,6 @@ public final class PinActions {
 
   /** The prefix keeps clients away from the pins of gateways. */
   private static String getPinId(JsonRequest request) {
-    return "client:" + request.getName("pin");
+    return PinSummary.CLIENT_PIN_PREFIX + request.getName("pin");
   }
 }

@@ -112,7 +112,7 @@ function describeStorage({ usage, pin }) {
   }
   if (pin) {
     parts.push(
-      `Iceberg readers or divided scans keep snapshot ${pin.snapshot_id} and all later ones for up to ${formatDuration(pin.expires_in_millis)}. Release those of Iceberg readers with `,
+      `Pins keep snapshot ${pin.snapshot_id} for up to ${formatDuration(pin.expires_in_millis)} (${pin.holder}). Release those of Iceberg readers with `,
       createElement("code", {}, "foldlake table expire --release-iceberg-pins TABLE"),
     );
   }

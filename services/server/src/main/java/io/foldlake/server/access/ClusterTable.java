@@ -172,6 +172,13 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
+  public SnapshotReader openBaseSnapshot(@Nullable Long snapshotId) {
+    return snapshotId == null
+        ? resolver.retryLatest(() -> createReader(holdSnapshot(null), true))
+        : createReader(holdSnapshot(snapshotId), true);
+  }
+
+  @Override
   public SnapshotReader openSnapshotLazily(@Nullable Long snapshotId) {
     return snapshotId == null
         ? resolver.retryLatest(() -> openLazyReader(null))
@@ -190,7 +197,7 @@ final class ClusterTable implements TableHandle {
   public Runnable pinSnapshot(long snapshotId) {
     TableState state = resolver.readState();
     resolver.checkSnapshotRetained(state, snapshotId);
-    return pins.pinSnapshot(state, snapshotId);
+    return pins.pinSnapshot(state, snapshotId, false);
   }
 
   private SnapshotReader openLazyReader(@Nullable Long requestedId) {
@@ -234,9 +241,14 @@ final class ClusterTable implements TableHandle {
 
   /** Pins the snapshot. Closing the reader also ends {@code held}. */
   private SnapshotReader createReader(HeldSnapshots.Held<TableHead> held) {
+    return createReader(held, false);
+  }
+
+  private SnapshotReader createReader(HeldSnapshots.Held<TableHead> held, boolean isBase) {
     Snapshot snapshot = held.value().snapshot();
     try {
-      Runnable unpinSnapshot = pins.pinSnapshot(held.value().state(), snapshot.getSnapshotId());
+      Runnable unpinSnapshot =
+          pins.pinSnapshot(held.value().state(), snapshot.getSnapshotId(), isBase);
       return new PinnedSnapshotReader(
           table.engine(),
           resolver,

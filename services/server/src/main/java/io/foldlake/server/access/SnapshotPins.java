@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotPins {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPins.class);
-  private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
   private static final Duration REVIEW_INTERVAL = Duration.ofMillis(500);
   private static final long RENEWAL_INTERVAL_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -118,7 +117,7 @@ final class SnapshotPins {
 
   private void setLease(long snapshotId) {
     try {
-      context.coordinator().setReadPin(tableId, pinId, snapshotId, LEASE_DURATION, kind);
+      context.coordinator().setReadPin(tableId, pinId, snapshotId, PinKind.READ_LEASE, kind);
     } catch (FoldlakeException e) {
       throw e.getCode() == ErrorCode.COMMIT_UNKNOWN
           ? new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e)

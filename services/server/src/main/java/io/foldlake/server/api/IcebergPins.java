@@ -8,18 +8,18 @@ public final class IcebergPins {
   private IcebergPins() {}
 
   public static String formatPinId(long snapshotId) {
-    return "iceberg-" + snapshotId;
+    return PinSummary.ICEBERG_PIN_PREFIX + snapshotId;
   }
 
-  /** Deletes them up to the earliest pin of another kind, which keeps all later snapshots. */
   public static void releasePins(Coordinator coordinator, String tableId) {
     long releasedSnapshotId = -1;
     while (true) {
-      PinSummary earliest = coordinator.getCatalog(tableId).pins().get(tableId);
-      if (earliest == null || earliest.snapshotId() <= releasedSnapshotId) {
+      PinSummary pins = coordinator.getCatalog(tableId).pins().get(tableId);
+      Long earliestId = pins == null ? null : pins.icebergSnapshotId();
+      if (earliestId == null || earliestId <= releasedSnapshotId) {
         return;
       }
-      releasedSnapshotId = earliest.snapshotId();
+      releasedSnapshotId = earliestId;
       coordinator.deletePin(tableId, formatPinId(releasedSnapshotId));
     }
   }

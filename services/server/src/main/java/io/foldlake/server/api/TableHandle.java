@@ -124,6 +124,9 @@ public interface TableHandle {
    */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 
+  /** As {@link #openSnapshot}, for the base of a commit. It also keeps the later snapshots. */
+  SnapshotReader openBaseSnapshot(@Nullable Long snapshotId);
+
   /** As {@link #openSnapshot}, but usually reads no manifest to scan the buckets of this node. */
   SnapshotReader openSnapshotLazily(@Nullable Long snapshotId);
 

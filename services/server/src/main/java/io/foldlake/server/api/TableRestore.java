@@ -156,7 +156,7 @@ public final class TableRestore {
       @Nullable String writerId,
       boolean isExact) {
     try (SnapshotReader target = table.openSnapshot(snapshotId);
-        SnapshotReader base = table.openSnapshot(baseSnapshotId);
+        SnapshotReader base = table.openBaseSnapshot(baseSnapshotId);
         CommitBuilder commit =
             table.beginCommit(
                 getLaterDefinition(target, base), writerId, writerId == null ? 0 : 1)) {

@@ -64,6 +64,7 @@ final class CommitterFixture {
         0,
         0,
         List.of(),
+        List.of(),
         null);
   }
 

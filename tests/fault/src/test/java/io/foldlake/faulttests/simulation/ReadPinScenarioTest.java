@@ -78,8 +78,10 @@ class ReadPinScenarioTest {
           long snapshotId =
               scenario.callTable(
                   gateway, table -> table.openSnapshot(null).getSnapshot().getSnapshotId());
+          Map<Long, String> expectedRows = scenario.scanRows(snapshotId);
           replaceAndExpireRows(scenario, 2);
-          assertThat(scenario.readState().snapshotFloor()).isEqualTo(snapshotId);
+          assertThat(scenario.readState().listKeptSnapshotIds()).containsExactly(snapshotId);
+          assertThat(scenario.scanRows(snapshotId)).isEqualTo(expectedRows);
         });
   }
 }

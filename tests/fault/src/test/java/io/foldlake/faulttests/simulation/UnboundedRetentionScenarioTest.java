@@ -4,6 +4,7 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.coordinator.Requester;
+import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
 import io.foldlake.table.metadata.MergeOptions.Rule;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data that nothing releases. */
 class UnboundedRetentionScenarioTest {
@@ -30,9 +30,6 @@ class UnboundedRetentionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K26: a reader can renew a pin without limit",
-      withExceptions = AssertionError.class)
   void limitsARenewedPinByConsumerMaxLag() {
     AtomicLong changelogFloor = new AtomicLong();
     runScenario(
@@ -56,5 +53,61 @@ class UnboundedRetentionScenarioTest {
           scenario.sleepSeconds(5);
         });
     assertThat(changelogFloor).hasPositiveValue();
+  }
+
+  @Test
+  void keepsOnlyThePinnedSnapshotAndItsChangelog() {
+    runScenario(
+        Map.of("snapshot_retention", "1s", "changelog_retention", "1s"),
+        scenario -> {
+          long snapshotId = scenario.commitRows(Scenario.put(1, "pinned"));
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.updateClientPin(
+                  tableId,
+                  "client:export",
+                  snapshotId,
+                  Duration.ofHours(1),
+                  null,
+                  Requester.UNRESTRICTED));
+          replaceRowAndExpire(scenario);
+          assertThat(scenario.readState().snapshotFloor()).isGreaterThan(snapshotId + 1);
+          assertThat(scenario.readState().changelogFloor()).isEqualTo(snapshotId);
+          assertThat(scenario.scanRows(snapshotId)).isEqualTo(Map.of(1L, "pinned"));
+        });
+  }
+
+  @Test
+  void keepsOnlyTheSnapshotOfAStalledReader() {
+    runScenario(
+        Map.of("snapshot_retention", "1s", "changelog_retention", "1s"),
+        scenario -> {
+          long snapshotId = scenario.commitRows(Scenario.put(1, "read"));
+          SimulatedNode gateway = scenario.findCommitter();
+          SnapshotReader reader = scenario.callTable(gateway, table -> table.openSnapshot(null));
+          replaceRowAndExpire(scenario);
+          assertThat(scenario.readState().changelogFloor()).isGreaterThan(snapshotId + 1);
+          assertThat(scenario.scanRows(snapshotId)).isEqualTo(Map.of(1L, "read"));
+          // A client can request the other buckets of its scan from any gateway.
+          scenario.callTable(
+              scenario.findOtherNode(gateway),
+              table -> {
+                table.openSnapshot(snapshotId).close();
+                return true;
+              });
+          reader.close();
+          scenario.sleepSeconds(3);
+          assertThat(scenario.readState().listKeptSnapshotIds()).isEmpty();
+        });
+  }
+
+  private static void replaceRowAndExpire(Scenario scenario) {
+    for (int index = 0; index < 10; index++) {
+      scenario.commitRows(Scenario.put(1, "later" + index));
+      scenario.readChanges();
+      scenario.sleepSeconds(2);
+    }
+    scenario.runTableTask(TableHandle::compactTable);
+    scenario.readChanges();
+    scenario.runTableTask(TableHandle::expireSnapshots);
   }
 }
