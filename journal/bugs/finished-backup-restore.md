@@ -12,7 +12,9 @@ Every run verified the latest snapshot and set the TTL. `import_writers` skips a
 ## Fix
 
 The last request imports a marker writer, whose position never expires. A run that finds it changes nothing. A run that finds only the tag, after
-an interruption or a restore by 0.2.0, verifies the tagged snapshot, and sets the TTL only if the table was not altered after it.
+an interruption or a restore by 0.2.0, verifies the tagged snapshot, and sets no TTL: if the table lacks one, it fails and names that of the backup.
+The first version compared the snapshot of the schema, which a change of options does not move, so a tester of the fix lost 99 of 100 rows of a table that 0.2.0 had restored
+(`test_restore_of_a_tagged_table_does_not_set_a_removed_ttl`). Comparing the head failed too, since it moved without any alteration. Such a table without its tag, and with exactly the backup's rows, cannot be told from an interrupted restore.
 The writers of the verified snapshot are compared with the backup's, in one pass over both sorted lists.
 
 ## Alternatives

@@ -127,6 +127,30 @@ def test_repeated_restore_succeeds_after_rows_have_expired(client, run_command):
     assert restored.scan_rows().to_arrow().to_pylist() == [{"id": 2, "seen": None}]
 
 
+def test_restore_of_a_tagged_table_does_not_set_a_removed_ttl(client, run_command, tmp_path):
+    rows = [{"id": 1, "seen": datetime.date(2999, 1, 1)}]
+    options = {"row_ttl": "3d", "row_ttl_column": "seen"}
+    table = client.create_table("tagged", rows, "id", options=options)
+    table.create_tag("nightly", table.open_writer("job").upsert_rows(rows).snapshot_id)
+    assert run_command("backup", "create", table.name, "nightly", "backup").stderr == ""
+    backup_id = json.loads((tmp_path / "backup" / "backup.json").read_text())["backup_id"]
+    # The table of a restore that stored no marker.
+    restored = client.create_table("tagged_copy", rows, "id")
+    restored.open_writer(f"backup-{backup_id}-0").upsert_rows(rows, source_position="restore")
+    restored.open_writer("job").upsert_rows(rows)
+    restored.create_tag("nightly")
+    restored.alter_table(options=options)
+    restored.alter_table(options={"row_ttl": "none"})
+
+    result = run_command("backup", "restore", "backup", "--table=tagged_copy")
+
+    assert "row_ttl" not in restored.describe_table()["options"]
+    assert result.returncode == 1
+    assert "set row_ttl=3d and row_ttl_column=seen" in result.stderr
+    restored.alter_table(options=options)
+    assert run_command("backup", "restore", "backup", "--table=tagged_copy").returncode == 0
+
+
 @pytest.mark.parametrize("source_position", ["1", None])
 def test_restore_fails_if_a_writer_has_started_meanwhile(client, run_command, tmp_path, source_position):
     table = client.create_table(f"started_{source_position}", {"id": [0]}, "id")

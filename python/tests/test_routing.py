@@ -33,6 +33,7 @@ class RecordingGateway(flight.FlightServerBase):
             "bucket_count": 2,
             "max_dropped_snapshot_id": 0,
             "schema_snapshot_id": 0,
+            "columns": [{"name": "id", "field_id": 1}],
             "primary_key": ["id"],
             "options": {"merge_rule": "last_write"},
             "bucket_owners": ["n1", "n2"],

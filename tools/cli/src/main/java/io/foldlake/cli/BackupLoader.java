@@ -111,7 +111,7 @@ final class BackupLoader {
           ScanRequest.ALL_ROWS.withSnapshot(table.createPosition(taggedSnapshotId));
       snapshotId = verifySnapshot(table, tagged, digests, hasWriters);
     }
-    target.finishRestore(table, snapshotId);
+    target.finishRestore(table, snapshotId, taggedSnapshotId != null);
     return new Result(snapshotId, false);
   }
 

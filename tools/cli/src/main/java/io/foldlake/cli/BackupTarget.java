@@ -79,12 +79,22 @@ final class BackupTarget {
 
   /**
    * Sets the backup's row TTL, which would have deleted rows before they were verified, unless the
-   * table has one or was altered after {@code snapshotId}. Then records the end of the restore.
+   * table has one. Then records the end of the restore.
+   *
+   * @param wasTagged whether an earlier run has tagged {@code snapshotId}, and so can have set a
+   *     TTL that was removed later
    */
-  void finishRestore(Table table, long snapshotId) {
-    if (hasRowTtl()
-        && table.getSchemaSnapshotId() <= snapshotId
-        && !table.describeTable().options().containsKey("row_ttl")) {
+  void finishRestore(Table table, long snapshotId, boolean wasTagged) {
+    if (hasRowTtl() && !table.describeTable().options().containsKey("row_ttl")) {
+      if (wasTagged) {
+        throw new CommandFailure(
+            "table=%s is restored and verified at snapshot_id=%d, but has no row TTL, which can have been removed since then; if it needs that of the backup, set row_ttl=%s and row_ttl_column=%s"
+                .formatted(
+                    table.getName(),
+                    snapshotId,
+                    manifest.options().get("row_ttl"),
+                    manifest.options().get("row_ttl_column")));
+      }
       table.alterTable(
           TTL_OPTIONS.stream()
               .map(
