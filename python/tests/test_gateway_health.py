@@ -1,10 +1,12 @@
 """Failover and retry timeouts, against scripted gateways."""
 
 import json
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -14,6 +16,7 @@ from pyarrow import flight
 import foldlake
 from foldlake.credentials import Credentials
 from foldlake.gateways import GatewayPool, RetryPolicy
+from foldlake.sql import execute_statement
 from foldlake.streams import read_sections
 
 ROWS = pa.record_batch({"id": [1]})
@@ -36,6 +39,11 @@ class ScriptedGateway(flight.FlightServerBase):
 
     def do_get(self, context, ticket):
         return flight.GeneratorStream(ROWS.schema, self.start_call())
+
+    def do_exchange(self, context, descriptor, reader, writer):
+        writer.begin(ROWS.schema)
+        for rows, _ in self.start_call():
+            writer.write_batch(rows)
 
     def start_call(self):
         self.call_count += 1
@@ -81,6 +89,26 @@ def test_leaves_a_gateway_that_cannot_reach_the_coordinator(start_gateway, run_c
             assert executor.submit(run_call, pool).result(TIMEOUT_SECONDS) == 1
         finally:
             is_released.set()
+
+
+def test_raises_no_signal_when_it_cancels_the_query_of_a_failed_gateway(start_gateway):
+    is_released = threading.Event()
+
+    def block_call(_):
+        is_released.wait(2 * TIMEOUT_SECONDS)
+        yield END_OF_SNAPSHOT
+
+    pool = create_pool(60, start_gateway(block_call, is_connected=False), start_gateway(send_snapshot))
+    received_signals = []
+    previous_handler = signal.signal(signal.SIGINT, lambda number, _: received_signals.append(number))
+    try:
+        rows = pool.run_request(lambda connection: execute_statement(connection, "SELECT 1 AS id"))
+    finally:
+        is_released.set()
+        signal.signal(signal.SIGINT, previous_handler)
+
+    assert rows.to_pylist() == [{"id": 1}]
+    assert received_signals == []
 
 
 def test_keeps_a_slow_call_on_a_healthy_gateway(start_gateway):
@@ -154,6 +182,27 @@ def test_keeps_the_ping_timeout_of_a_stream_whose_connections_are_lost(monkeypat
     monkeypatch.setattr(foldlake.streams, "_read_chunks", lose_connection)
     count_rows(GatewayPool(["grpc://127.0.0.1:0"], 60, Credentials()))
     assert timeouts == [10, 10, 10, 40]
+
+
+@pytest.mark.parametrize("has_repeated_rows", [False, True])
+def test_extends_the_ping_timeout_of_a_stream_whose_retries_get_no_further(monkeypatch, has_repeated_rows):
+    get_time = time.monotonic
+    timeouts = []
+
+    def receive_slowly(pool, endpoint, ping_timeout_seconds, ticket):
+        timeouts.append(ping_timeout_seconds)
+        yield None
+        if has_repeated_rows:
+            yield SimpleNamespace(data=pa.record_batch({"id": [1]}), app_metadata=None)
+        if ping_timeout_seconds < 160 and len(timeouts) < 10:
+            # A ping can time out at any moment of a message that takes 100 s.
+            offset_seconds = 90 * len(timeouts)
+            monkeypatch.setattr(time, "monotonic", lambda: get_time() + offset_seconds)
+            raise flight.FlightUnavailableError("ping timeout")
+
+    monkeypatch.setattr(foldlake.streams, "_read_chunks", receive_slowly)
+    assert count_rows(GatewayPool(["grpc://127.0.0.1:0"], 60, Credentials())) == has_repeated_rows
+    assert timeouts == [10, 10, 40, 160]
 
 
 def test_connects_over_a_link_whose_handshake_takes_three_seconds(start_gateway):

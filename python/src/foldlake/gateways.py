@@ -43,6 +43,7 @@ CALL_ERRORS = (pa.ArrowException, OSError)
 
 # A ping waits behind the data of its connection, so a request that fails by one is repeated with more time.
 _PING_TIMEOUTS_SECONDS = (10, 40, 160, 640)
+MAX_PING_TIMEOUT_SECONDS = _PING_TIMEOUTS_SECONDS[-1]
 _PING_TIMEOUT_PATTERN = re.compile(r"(ping|keepalive watchdog) timeout")
 # This also gives health checks a connection of their own, on which they wait behind no data.
 _HEALTH_PING_TIMEOUT_SECONDS = 2
@@ -73,6 +74,10 @@ def _convert_to_json(value: Any) -> Any:
     if hasattr(value, "tolist"):
         return _convert_to_json(value.tolist())
     raise InvalidArgumentError(f"value={value!r} of type={type(value).__name__} cannot be sent in a request")
+
+
+def is_ping_timeout(cause: Exception) -> bool:
+    return _PING_TIMEOUT_PATTERN.search(str(cause)) is not None
 
 
 def _is_untrusted(cause: Exception) -> bool:
@@ -296,10 +301,9 @@ class RetryPolicy:
             )
         self.record_outcome(cause)
         if error is None:
-            is_ping_timeout = _PING_TIMEOUT_PATTERN.search(str(cause))
-            if is_ping_timeout and not can_be_slow:
+            if is_ping_timeout(cause) and not can_be_slow:
                 self.record_progress()
-            elif is_ping_timeout and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
+            elif is_ping_timeout(cause) and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
                 self._ping_timeout_index += 1
                 self.record_progress()
             error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")

@@ -16,7 +16,7 @@ from foldlake.iterators import Cursor, Item, ResumableIterator
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
 from foldlake.selection import Selection
-from foldlake.streams import read_sections
+from foldlake.streams import read_all_rows, read_sections
 
 if TYPE_CHECKING:
     import pandas
@@ -46,7 +46,7 @@ class Scan:
         self._fields = {"op": "scan", "columns": selection.columns, "filter": selection.filters}
         # A scan of no buckets validates the request, and names the snapshot and the schema.
         ticket = flight.Ticket(table.encode_request(**self._fields, snapshot_id=snapshot_id, buckets=[]))
-        schema = table.pool.run_request(lambda connection: connection.do_get(ticket).read_all()).schema
+        schema = table.pool.run_request(lambda connection: read_all_rows(connection.do_get(ticket))).schema
         self.snapshot_id = SnapshotId(int(schema.metadata[b"snapshot_id"]), table.table_id)
         self.schema: pa.Schema = schema.remove_metadata()
         if selection.filters:

@@ -11,7 +11,7 @@ from pyarrow import flight
 from foldlake.calls import cancel_on_abandonment
 from foldlake.conversion import convert_rows
 from foldlake.errors import InvalidArgumentError
-from foldlake.streams import CALL_OPTIONS
+from foldlake.streams import CALL_OPTIONS, read_all_rows
 
 _TYPE_URL_PREFIX = b"type.googleapis.com/arrow.flight.protocol.sql."
 
@@ -39,7 +39,7 @@ def execute_statement(
     writer, reader = connection.do_exchange(descriptor, CALL_OPTIONS)
     with writer, cancel_on_abandonment(reader.cancel):
         writer.done_writing()
-        return reader.read_all()
+        return read_all_rows(reader)
 
 
 def _create_descriptor(command_name: bytes, first_field: bytes) -> flight.FlightDescriptor:

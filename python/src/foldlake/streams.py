@@ -15,7 +15,7 @@ from pyarrow import flight
 
 from foldlake.calls import cancel_on_abandonment, check_abandonment, run_in_background
 from foldlake.errors import TemporarilyRefusedError, parse_error
-from foldlake.gateways import CALL_ERRORS, GatewayPool, RetryPolicy
+from foldlake.gateways import CALL_ERRORS, MAX_PING_TIMEOUT_SECONDS, GatewayPool, RetryPolicy, is_ping_timeout
 
 _ESTABLISHED_STREAM_SECONDS = 1
 
@@ -23,6 +23,11 @@ _ESTABLISHED_STREAM_SECONDS = 1
 CALL_OPTIONS = flight.FlightCallOptions(
     read_options=pa.ipc.IpcReadOptions(ensure_alignment=pa.ipc.Alignment.DataTypeSpecific)
 )
+
+
+def read_all_rows(reader: flight.FlightStreamReader) -> pa.Table:
+    """Replace `reader.read_all()`, which simulates a SIGINT for the main thread if its call is cancelled."""
+    return flight.MetadataRecordBatchReader.read_all(reader)
 
 
 def _apply_row_mask(rows: pa.RecordBatch, row_mask: str | None) -> pa.RecordBatch:
@@ -74,6 +79,7 @@ def read_sections(
     retry = RetryPolicy(pool)
     yielded_row_count = 0
     is_accepted = False
+    has_ping_timeout_since_progress = False
     while True:
         endpoint = first_endpoint or pool.get_endpoint()
         first_endpoint = None
@@ -98,6 +104,7 @@ def read_sections(
                     yielded_row_count = 0 if is_end else yielded_row_count + len(batch)
                     if is_end or len(batch):
                         retry.record_progress()
+                        has_ping_timeout_since_progress = False
                         yield batch, metadata
             return
         except CALL_ERRORS as error:
@@ -114,5 +121,8 @@ def read_sections(
             # On a slow link, a ping times out while messages arrive, or else soon after the call's start.
             timeout_seconds, now = retry.get_ping_timeout_seconds(), time.monotonic()
             can_be_slow = now - message_time < timeout_seconds / 2 or now - start_time < 1.5 * timeout_seconds
+            # It can also time out at any moment of one long message, which then fails each retry.
+            can_be_slow |= has_ping_timeout_since_progress and now - message_time < MAX_PING_TIMEOUT_SECONDS
+            has_ping_timeout_since_progress |= is_ping_timeout(error)
             retry.wait_for_retry(endpoint, error, can_be_slow=can_be_slow)
             pool.nodes.record_failure(endpoint)

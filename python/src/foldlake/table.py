@@ -28,6 +28,7 @@ from foldlake.reference import TableReference
 from foldlake.scan import Scan
 from foldlake.schema import ColumnChange, SchemaVersion
 from foldlake.selection import Condition, copy_selection
+from foldlake.streams import read_all_rows
 from foldlake.writer import CommitResult, Writer, WriterDescription
 
 
@@ -397,7 +398,7 @@ class Table:
                 writer.begin(keys.schema)
                 writer.write_batch(keys)
                 writer.done_writing()
-                return reader.read_all()
+                return read_all_rows(reader)
 
         try:
             rows = self.pool.run_request(exchange_keys)
