@@ -4,7 +4,7 @@
 
 **Cause.** It stopped only after a listing had shown the recovery's marker. [A lease was rejected](former-cluster-after-recovery.md) when the fence was built.
 
-**Fix.** Each listing without the marker is a lease of 15 s from its start, on the monotonic clock. Every read of a table's head needs it, and lists again if it has ended.
+**Fix.** Each listing without the marker is a lease of 15 s from its start, on the monotonic clock. Every read of a table's head needs it, as does a listing of the tables, which a tester of the fix found stale, and lists again if it has ended.
 The recovery waits for 15.75 s after its marker, before it reads the tables. The poll of 10 s renews the lease, so reads make no further request.
 
 **Cost.** The recovery takes 16 s longer. After 15 s of an S3 outage, a node also refuses the reads that its caches could answer.

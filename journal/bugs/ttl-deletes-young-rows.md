@@ -34,11 +34,15 @@ K5, from the project's own records: most clocks stay ahead for longer than `row_
 ## What remains of K5
 
 Clocks that are ahead by X when the cluster starts give exactly the observations of a stop that lasted X longer: no monotonic clock spans the
-stop. A cluster that expires rows after a real stop therefore expires them early here, once the clocks have stayed ahead for `row_ttl`. A jump while
-half of the nodes are stopped is stored as such an outage too, once they return with the same error; telling it apart needs a new stored cause.
+stop. A cluster that expires rows after a real stop therefore expires them early here, once the clocks have stayed ahead for `row_ttl`.
 `RandomClockScenarioTest.keepsYoungRowsWhileAllClocksStayAheadAfterARestart` is expected to fail.
-A tester of the fix showed that one stopped node of three is enough if the other two clocks jump by amounts that differ by over 1 s, since no majority then agrees
-(`LeaderClockTest.distrustsAJumpOfTwoClocksWhileTheThirdNodeIsStopped`, expected to fail). The fix left to try is a stored cause `UNCONFIRMED_JUMP`, with a new format version.
+
+The first fix also stored a jump that no majority had confirmed as an outage. A tester of it lost young rows with one stopped node of three, whose other clocks jumped
+by amounts that differed by over 1 s. Such a step now has the cause `UNCONFIRMED_JUMP`, and stays a jump (`LeaderClockTest.distrustsAJumpOfTwoClocksWhileTheThirdNodeIsStopped`).
+
+It also stored an outage as a jump if the first leader after it paused before its step, because the next one took any inherited time for continuous. Row TTL was then late by
+37 s and 45 s in two runs, and `countsTheDowntimeOfARecoveryAsAnOutage` failed once unconfirmed jumps stayed jumps. An inherited time now says whether its leader had stored the outage
+(`storesTheOutageThatThePreviousLeaderHadNotStored`). Clocks that jump one after another before the first table exists still count as an outage.
 
 ## Cost
 

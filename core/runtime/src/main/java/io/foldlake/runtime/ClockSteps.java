@@ -33,10 +33,26 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     JUMP,
     /** The cluster time was stopped. The clocks can also have been set meanwhile. */
     OUTAGE,
-    /** An outage or a jump that the clocks of most nodes have not confirmed yet. */
+    /** An outage that the clocks of most nodes have not confirmed yet. */
     UNCONFIRMED_OUTAGE,
     /** A drift of the clocks, or with a delta of 0, an operator's confirmation of them. */
-    ADJUSTMENT
+    ADJUSTMENT,
+
+    /** A jump that the clocks of most nodes have not confirmed yet. */
+    UNCONFIRMED_JUMP;
+
+    /** Returns the cause after most clocks have confirmed the change. */
+    Cause getConfirmedCause() {
+      return switch (this) {
+        case UNCONFIRMED_OUTAGE -> OUTAGE;
+        case UNCONFIRMED_JUMP -> JUMP;
+        default -> this;
+      };
+    }
+
+    boolean isUnconfirmed() {
+      return getConfirmedCause() != this;
+    }
   }
 
   /** Records before format version 4 have no {@code changes}. */
@@ -91,7 +107,8 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     for (Change change : changes) {
       jumpMillis =
           switch (change.cause()) {
-            case JUMP, UNCONFIRMED_OUTAGE -> Math.max(0, jumpMillis + change.deltaMillis());
+            case JUMP, UNCONFIRMED_JUMP, UNCONFIRMED_OUTAGE ->
+                Math.max(0, jumpMillis + change.deltaMillis());
             case OUTAGE -> Math.clamp(jumpMillis + change.deltaMillis(), 0, jumpMillis);
             case ADJUSTMENT -> change.deltaMillis() == 0 ? 0 : jumpMillis;
           };
@@ -117,25 +134,23 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     return deriveSteps(initialOffsetMillis + evictedMillis, result);
   }
 
-  public boolean hasUnconfirmedOutage() {
-    return changes.stream().anyMatch(change -> change.cause() == Cause.UNCONFIRMED_OUTAGE);
+  public boolean hasUnconfirmedChange() {
+    return changes.stream().anyMatch(change -> change.cause().isUnconfirmed());
   }
 
-  /** Confirms all outages, and adds {@code errorMillis} to the longest unconfirmed one. */
-  public ClockSteps confirmOutages(long errorMillis) {
+  /** Confirms all changes, and adds {@code errorMillis} to the longest unconfirmed one. */
+  public ClockSteps confirmChanges(long errorMillis) {
     Change longest =
         changes.stream()
-            .filter(change -> change.cause() == Cause.UNCONFIRMED_OUTAGE)
+            .filter(change -> change.cause().isUnconfirmed())
             .max(Comparator.comparingLong(change -> Math.abs(change.deltaMillis())))
             .orElseThrow();
     List<Change> result = new ArrayList<>(changes);
     result.set(
         changes.indexOf(longest),
-        new Change(longest.timeMillis(), longest.deltaMillis() + errorMillis, Cause.OUTAGE));
+        new Change(longest.timeMillis(), longest.deltaMillis() + errorMillis, longest.cause()));
     result.replaceAll(change ->
-        change.cause() == Cause.UNCONFIRMED_OUTAGE
-            ? new Change(change.timeMillis(), change.deltaMillis(), Cause.OUTAGE)
-            : change);
+        new Change(change.timeMillis(), change.deltaMillis(), change.cause().getConfirmedCause()));
     return deriveSteps(initialOffsetMillis, result);
   }
 
@@ -150,7 +165,8 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     for (int index = 0; index < changes.size(); index++) {
       unmatchedIndexes.set(index, changes.get(index).cause() != Cause.ADJUSTMENT);
     }
-    for (Cause cause : List.of(Cause.JUMP, Cause.OUTAGE, Cause.UNCONFIRMED_OUTAGE)) {
+    for (Cause cause :
+        List.of(Cause.JUMP, Cause.OUTAGE, Cause.UNCONFIRMED_JUMP, Cause.UNCONFIRMED_OUTAGE)) {
       for (int index = changes.size() - 1; index >= 0; index--) {
         if (unmatchedIndexes.get(index) && changes.get(index).cause() == cause) {
           for (int reversedIndex : findReversedIndexes(changes, unmatchedIndexes, index)) {

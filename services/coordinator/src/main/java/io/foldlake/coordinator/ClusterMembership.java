@@ -274,7 +274,13 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private void applyUpdate(ViewUpdate update) {
     client.getConnection().observeVersion(update.stateVersion());
     client.observeCatalogGate(update.isCatalogOpen());
-    client.getClock().applyUpdate(update.term(), update.stateVersion(), update.clusterTimeMillis());
+    client
+        .getClock()
+        .applyUpdate(
+            update.term(),
+            update.stateVersion(),
+            update.clusterTimeMillis(),
+            update.isTimeContinuous());
     lock.lock();
     try {
       ClusterView next = leaderView;

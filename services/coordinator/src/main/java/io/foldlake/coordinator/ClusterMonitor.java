@@ -142,7 +142,7 @@ final class ClusterMonitor {
     if (time != null
         && time.term() >= leadership.lastEntryTerm()
         && time.stateVersion() >= leadership.state().getClockChangeVersion()) {
-      clock.observeInheritedTime(time.timeMillis());
+      clock.observeInheritedTime(time.timeMillis(), time.isContinuous());
     }
   }
 
@@ -511,7 +511,8 @@ final class ClusterMonitor {
         knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds),
         knownSuspicionVersion == suspicionVersion ? List.of() : List.copyOf(stoppingNodeIds),
         gate.isOpen(),
-        clock.getTimeMillis());
+        clock.getTimeMillis(),
+        clock.isContinuous());
   }
 
   synchronized ClusterStatus getStatus(String leaderNodeId) {

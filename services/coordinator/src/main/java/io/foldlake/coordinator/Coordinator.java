@@ -115,6 +115,12 @@ public interface Coordinator {
   List<TableState> listTables();
 
   /**
+   * Like {@link #listTables}, but refused while the node may serve no head. For requests of
+   * clients.
+   */
+  List<TableState> listServedTables();
+
+  /**
    * Reads the table. Concurrent calls on one node share a round trip that began after all of them.
    */
   TableState getTable(String tableId);

@@ -262,6 +262,12 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public List<TableState> listServedTables() {
+    headReadCheck.run();
+    return listTables();
+  }
+
+  @Override
   public TableState getTable(String tableId) {
     headReadCheck.run();
     return getTableReader(new TableKey(tableId, false)).getValue().requireConfirmed();

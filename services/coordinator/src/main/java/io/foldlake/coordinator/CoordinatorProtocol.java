@@ -93,8 +93,12 @@ final class CoordinatorProtocol {
 
   record WriteResponse(long term, long stateVersion, long clusterTimeMillis, Outcome outcome) {}
 
-  /** A cluster time that a node has advanced since a leader sent it at {@code stateVersion}. */
-  record InheritedTime(long term, long stateVersion, long timeMillis) {}
+  /**
+   * A cluster time that a node has advanced since a leader sent it at {@code stateVersion}.
+   *
+   * @param isContinuous whether that leader had stored the last outage
+   */
+  record InheritedTime(long term, long stateVersion, long timeMillis, boolean isContinuous) {}
 
   /**
    * @param key the table id or name, if the method needs one
@@ -172,7 +176,8 @@ final class CoordinatorProtocol {
       @Nullable List<String> suspectedNodeIds,
       List<String> stoppingNodeIds,
       boolean isCatalogOpen,
-      long clusterTimeMillis) {}
+      long clusterTimeMillis,
+      boolean isTimeContinuous) {}
 
   private CoordinatorProtocol() {}
 

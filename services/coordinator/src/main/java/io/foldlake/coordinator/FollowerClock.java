@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's copy of the cluster time, which its monotonic clock advances. Thread-safe. */
 final class FollowerClock {
   /** {@code offsetMillis} is the cluster time minus the monotonic clock. */
-  private record Reading(long term, long stateVersion, long offsetMillis) {}
+  private record Reading(long term, long stateVersion, long offsetMillis, boolean isContinuous) {}
 
   private final Scheduler scheduler;
   private volatile @Nullable Reading reading;
@@ -18,12 +18,14 @@ final class FollowerClock {
   }
 
   /** Ignores an update that a concurrent response has overtaken. */
-  synchronized void applyUpdate(long term, long stateVersion, long clusterTimeMillis) {
+  synchronized void applyUpdate(
+      long term, long stateVersion, long clusterTimeMillis, boolean isContinuous) {
     Reading last = reading;
     if (last == null
         || term > last.term()
         || (term == last.term() && stateVersion >= last.stateVersion())) {
-      reading = new Reading(term, stateVersion, clusterTimeMillis - getMonotonicMillis());
+      reading =
+          new Reading(term, stateVersion, clusterTimeMillis - getMonotonicMillis(), isContinuous);
     }
   }
 
@@ -34,7 +36,7 @@ final class FollowerClock {
   synchronized void advanceTime(long term, long stateVersion, long clusterTimeMillis) {
     Reading last = reading;
     if (last == null || term > last.term() || clusterTimeMillis > getTimeMillis()) {
-      applyUpdate(term, stateVersion, clusterTimeMillis);
+      applyUpdate(term, stateVersion, clusterTimeMillis, last != null && last.isContinuous());
     }
   }
 
@@ -49,7 +51,7 @@ final class FollowerClock {
     Reading last = reading;
     return last == null || last.term() == term
         ? null
-        : new InheritedTime(last.term(), last.stateVersion(), getTimeMillis());
+        : new InheritedTime(last.term(), last.stateVersion(), getTimeMillis(), last.isContinuous());
   }
 
   private long getMonotonicMillis() {

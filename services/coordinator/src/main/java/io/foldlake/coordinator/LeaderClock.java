@@ -99,14 +99,19 @@ final class LeaderClock {
    * Continues from the time that a node has kept since an earlier term, if that is later and the
    * time of this term is not yet in use.
    */
-  synchronized void observeInheritedTime(long timeMillis) {
+  synchronized void observeInheritedTime(long timeMillis, boolean isTimeContinuous) {
     if (isInUse) {
       return;
     }
-    isContinuous = true;
+    isContinuous |= isTimeContinuous;
     if (timeMillis > getTimeMillis()) {
       setTime(timeMillis);
     }
+  }
+
+  /** Returns whether the last outage is stored, so that any further step is a jump. */
+  synchronized boolean isContinuous() {
+    return isContinuous || hasAgreed;
   }
 
   /** Called before anything that expires gets a time of this term. A later jump would age it. */
@@ -137,13 +142,13 @@ final class LeaderClock {
       medianMillis = plausibleMillis.length == 0 ? medianMillis : getMedian(plausibleMillis);
     }
     long deviationMillis = medianMillis - expectedMillis;
-    boolean confirmsOutage = isConfirmed && steps.hasUnconfirmedOutage();
+    boolean confirmsChange = isConfirmed && steps.hasUnconfirmedChange();
     if (Math.abs(deviationMillis) <= TOLERANCE_MILLIS) {
       correctionMillis = deviationMillis;
       agreedTimeMillis = getTimeMillis();
       hasAgreed = true;
       isContinuous |= isConfirmed;
-      return confirmsOutage ? steps.confirmOutages(0) : steps;
+      return confirmsChange ? steps.confirmChanges(0) : steps;
     }
     long deltaMillis = deviationMillis - correctionMillis;
     if (Math.abs(deltaMillis) <= TOLERANCE_MILLIS) {
@@ -154,14 +159,14 @@ final class LeaderClock {
     isInUse = true;
     boolean hasSteadyClock = countClocks(offsetsMillis, expectedMillis) > 0;
     Cause cause;
-    if (confirmsOutage) {
-      return steps.confirmOutages(deltaMillis);
+    if (confirmsChange) {
+      return steps.confirmChanges(deltaMillis);
     } else if ((!isContinuous && !hasAgreed) || (!allowsVeto && hasSteadyClock)) {
       cause = isConfirmed ? Cause.OUTAGE : Cause.UNCONFIRMED_OUTAGE;
     } else if (allowsVeto && isVetoed(isConfirmed, hasSteadyClock)) {
       return steps;
     } else {
-      cause = isConfirmed ? Cause.JUMP : Cause.UNCONFIRMED_OUTAGE;
+      cause = isConfirmed ? Cause.JUMP : Cause.UNCONFIRMED_JUMP;
     }
     return steps.appendChange(new Change(agreedTimeMillis + 1, deltaMillis, cause));
   }

@@ -111,9 +111,9 @@ class ClusterMonitorTest {
     long earlierVersion = state.getVersion();
     applyCommand(new Command.ImportClock(4_500, ClockSteps.NONE));
 
-    monitor.observeInheritedTime(new InheritedTime(0, earlierVersion, 90_000));
+    monitor.observeInheritedTime(new InheritedTime(0, earlierVersion, 90_000, true));
     assertThat(monitor.getClock().getTimeMillis()).isEqualTo(4_500);
-    monitor.observeInheritedTime(new InheritedTime(0, state.getVersion(), 6_000));
+    monitor.observeInheritedTime(new InheritedTime(0, state.getVersion(), 6_000, true));
     assertThat(monitor.getClock().getTimeMillis()).isEqualTo(6_000);
   }
 

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -58,21 +57,29 @@ class LeaderClockTest {
     advanceTime(5000, HOUR_MILLIS);
     long timeMillis = clock.getTimeMillis();
     long expectedMillis = steps.convertToWallTime(timeMillis);
-    clock.observeInheritedTime(timeMillis + HOUR_MILLIS);
+    clock.observeInheritedTime(timeMillis + HOUR_MILLIS, true);
     assertThat(clock.getTimeMillis()).isEqualTo(timeMillis);
     assertThat(advanceTime(50, HOUR_MILLIS)).isEqualTo(HOUR_MILLIS);
     assertThat(steps.convertToWallTime(timeMillis)).isEqualTo(expectedMillis);
   }
 
   @Test
-  @ExpectedToFail("a jump that a minority has observed is stored as an outage")
   void distrustsAJumpOfTwoClocksWhileTheThirdNodeIsStopped() {
     advanceTime(50, 0, 0, 0);
     stoppedNodeCount = 1;
     advanceTime(8000, HOUR_MILLIS, HOUR_MILLIS + 5000);
     stoppedNodeCount = 0;
     advanceTime(50, 0, HOUR_MILLIS, HOUR_MILLIS + 5000);
-    assertThat(steps.computeUnconfirmedJumpMillis()).isEqualTo(steps.getOffsetMillis());
+    assertThat(steps.computeUnconfirmedJumpMillis()).isEqualTo(HOUR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesTheOutageThatThePreviousLeaderHadNotStored(boolean isContinuous) {
+    clock.observeInheritedTime(START_MILLIS, isContinuous);
+    advanceTime(50, HOUR_MILLIS, HOUR_MILLIS, HOUR_MILLIS);
+    assertThat(steps.getOffsetMillis()).isEqualTo(HOUR_MILLIS);
+    assertThat(steps.computeUnconfirmedJumpMillis()).isEqualTo(isContinuous ? HOUR_MILLIS : 0);
   }
 
   @Test

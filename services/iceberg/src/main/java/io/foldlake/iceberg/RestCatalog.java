@@ -142,7 +142,7 @@ final class RestCatalog {
   private ObjectNode listTables() {
     ObjectNode response = createObject();
     ArrayNode identifiers = response.putArray("identifiers");
-    for (TableState state : tables.getCoordinator().listTables()) {
+    for (TableState state : tables.getCoordinator().listServedTables()) {
       if (Caller.getCurrent().hasRight(Right.READ, state.tableName())) {
         identifiers.addObject().put("name", state.tableName()).putArray("namespace").add(NAMESPACE);
       }

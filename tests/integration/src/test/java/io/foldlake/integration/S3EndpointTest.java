@@ -207,6 +207,8 @@ class S3EndpointTest {
 
           assertThatThrownBy(() -> CounterTable.scanRows(formerTable, ScanRequest.ALL_ROWS))
               .hasMessageContainingAll("TEMPORARILY_REFUSED", "the object store has not confirmed");
+          assertThatThrownBy(formerClient::listTables)
+              .hasMessageContaining("the object store has not confirmed");
           assertThat(listProblemCodes(formerClient)).contains("table_unreadable");
         }
       }

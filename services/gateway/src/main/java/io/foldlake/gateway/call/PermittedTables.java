@@ -38,7 +38,7 @@ public record PermittedTables(TableService tables, Caller caller, Right right)
 
   @Override
   public List<TableState> listTables() {
-    return tables.getCoordinator().listTables().stream()
+    return tables.getCoordinator().listServedTables().stream()
         .filter(table -> caller.hasRight(right, table.tableName()))
         .toList();
   }
