@@ -129,6 +129,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [DuckDB in a child process](sql-process.md)
 - [SQL on the owners, and a budget for each query](sql-pushdown.md)
 - [An allow-list of DuckDB's optimizer rules and join algorithms](sql-optimizer-allow-list.md)
+- [Corrections by the types of operands](sql-typed-corrections.md)
 - [Admitting short queries beside long ones](sql-admission.md)
 - [Values through the Flight SQL JDBC driver](sql-values.md)
 - [A JDBC driver of our own](jdbc-driver.md)
@@ -164,6 +165,7 @@ An entry describes the build of its time; [docs/](../docs) describes the present
 - [Earlier runs of the `peer` profile](peer-profile.md)
 - [Short runs of the `host` profile](host-profile.md)
 - [What the fixes since d310476 cost in speed](cost-of-fixes.md)
+- [What the fixes since 0.2.0 cost in speed](cost-of-fixes-since-020.md)
 - [SQL, Python and import under load](analyst-interfaces.md)
 - [What broke at each size](scale-out.md)
 - [Dunmore with dedicated gateways](dedicated-gateways.md)

@@ -15,7 +15,7 @@ import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The right behaviour in the cases that docs/known-issues.md lists. */
+/** The right behaviour in the known issues of the README. */
 class FlinkKnownIssueTest extends StoppedJobFixture {
   FlinkKnownIssueTest(FlinkTestCluster cluster) {
     super(cluster);
