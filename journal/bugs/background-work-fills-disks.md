@@ -27,6 +27,18 @@ A tester of the fix found that the limit also throttled a table in a steady stat
 then filled a disk that had between one and two reserves free. A pass may now also delete as many rows as the table has gained since the previous one, and the delay
 does not grow while the table does. `keepsUpWithWritersOnLowDisks` shows it.
 
+## A second regression: the merge delay outlasted the full disk
+
+A tester of the fix filled a disk with an unrelated file for 20 s during a merge. With 1.6 GiB of 2 GiB free again, commits of 6 MB got `BACKPRESSURE` for 91 s; 0.2.0 refused none.
+The halved limit also applied to urgent merges, so no two runs fitted, and the bucket stayed at `max_sorted_runs` until the delay ended.
+
+A bucket that delays commits, and has no other compaction, now merges its smallest adjacent pair whatever the limit. That merge has its own delay of 1 to 15 s after a failure.
+Ending the long delay by the free space was not chosen: an owner knows only whether a node is below its reserve, and that also ends when the failed merge deletes its own files.
+The costs: until the long delay ends, such a bucket merges pairs, which rewrites more bytes and keeps commits paced; and a pair that does not fit passes through the reserve every 15 s.
+
+`resumesCommitsOnceOtherDataLeavesTheDisks` failed without the fix, and `delaysTheSmallestMergeOfABucketWhileItDoesNotFit` bounds the attempts.
+The tests had come to count only Parquet files as leftovers. They count changelog and position files again, and `freesTheChangelogOfADeleteThatFillsTheDisks` has a commit that writes a changelog.
+
 ## Alternatives
 
 - Comparing a merge's output with the free space first: the output is unknown before the layout is chosen, and spares take copies from full replicas.

@@ -31,6 +31,7 @@ final class BucketPlanner {
   private final SizeLimits limits;
   private final MergePolicy policy;
   private final long maxMergeBytes;
+  private final boolean allowsUrgentMerge;
   private final long[] runBytes;
   private final boolean[] isBusy;
   private final List<CompactionPlan> plans = new ArrayList<>();
@@ -50,8 +51,9 @@ final class BucketPlanner {
       List<Compaction> pendingCompactions,
       SizeLimits limits,
       MergePolicy policy,
-      long maxMergeBytes) {
-    this.maxMergeBytes = maxMergeBytes;
+      MergeSizeLimit sizeLimit) {
+    maxMergeBytes = sizeLimit.getMaxBytes();
+    allowsUrgentMerge = sizeLimit.allowsUrgentMerge();
     this.definition = definition;
     keepsTombstones = definition.options().merge().keepsTombstones();
     this.state = state;
@@ -98,6 +100,18 @@ final class BucketPlanner {
     if (isUrgent || allowsLarge) {
       planMerge(maxMergeBytes, maxDeadFraction);
     }
+    if (isUrgent && !hasCompaction && allowsUrgentMerge) {
+      // No two runs fit in maxMergeBytes, and only a merge shows whether space has been freed.
+      planMerge(computeSmallestMergeBytes(), maxDeadFraction);
+    }
+  }
+
+  private long computeSmallestMergeBytes() {
+    long smallestBytes = Long.MAX_VALUE;
+    for (int index = 1; index < runBytes.length; index++) {
+      smallestBytes = Math.min(smallestBytes, runBytes[index - 1] + runBytes[index]);
+    }
+    return smallestBytes;
   }
 
   private boolean isMergeDue() {

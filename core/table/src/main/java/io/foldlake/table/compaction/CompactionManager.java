@@ -217,7 +217,7 @@ public final class CompactionManager {
               pendingByBucket.getOrDefault(state.bucket(), List.of()),
               limits,
               policy,
-              sizeLimit.getMaxBytes());
+              sizeLimit);
       if (needsFullMerge.test(state.bucket()) && !planner.planFullMerge(allowsLarge)) {
         hasWaitingFullMerge |= planner.fitsFullMerge();
         hasPostponedFullMerge |= !planner.fitsFullMerge();

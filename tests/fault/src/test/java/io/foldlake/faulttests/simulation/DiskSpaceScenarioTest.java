@@ -35,6 +35,7 @@ class DiskSpaceScenarioTest {
   private static final String NAME = "images";
   private static final int IMAGE_COUNT = 300;
   private static final int FREE_FILE_COUNT = 4;
+  private static final int RUN_ROW_COUNT = 20;
   private static final TableSchema SCHEMA =
       new TableSchema(
           List.of(
@@ -51,6 +52,7 @@ class DiskSpaceScenarioTest {
   private final Set<String> outputNames = new HashSet<>();
 
   private int refusedCount;
+  private boolean isDiskFull;
 
   @Test
   void freesTheOutputOfAMergeThatFillsTheDisksAndPostponesIt() {
@@ -84,6 +86,69 @@ class DiskSpaceScenarioTest {
   }
 
   @Test
+  void resumesCommitsOnceOtherDataLeavesTheDisks() {
+    Scenario.runWideScenario(
+        1,
+        Map.of("max_sorted_runs", "8"),
+        64 << 10,
+        scenario -> {
+          commitInterleavedRuns(scenario, 0, 3);
+          scenario.cluster.setInterceptor(this::refuseMergeOutput);
+          assertThatThrownBy(() -> scenario.callTable(scenario.findCommitter(), this::compactTable))
+              .hasMessageContaining("has filled the disks");
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+
+          commitInterleavedRuns(scenario, 3, 20);
+
+          assertThat(scenario.scanRows(null)).hasSize(20 * RUN_ROW_COUNT);
+          assertThat(scenario.cluster.sumCounter("postponed_jobs")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void delaysTheSmallestMergeOfABucketWhileItDoesNotFit() {
+    Scenario.runWideScenario(
+        1,
+        Map.of("max_sorted_runs", "8"),
+        64 << 10,
+        scenario -> {
+          scenario.cluster.setInterceptor(this::refuseMergeOutput);
+          commitInterleavedRuns(scenario, 0, 7);
+          for (int second = 0; second < 90; second++) {
+            scenario.tryCommit(scenario.findCommitter());
+            scenario.sleepSeconds(1);
+          }
+
+          assertThat(refusedCount).isBetween(3, 20);
+        });
+  }
+
+  /** No two of these runs fit in a small merge, and their key ranges overlap. */
+  private static void commitInterleavedRuns(Scenario scenario, int fromIndex, int toIndex) {
+    for (int runIndex = fromIndex; runIndex < toIndex; runIndex++) {
+      scenario.commitRows(
+          LongStream.iterate(runIndex, key -> key + 100)
+              .limit(RUN_ROW_COUNT)
+              .mapToObj(key -> put(key, key + "a".repeat(1000)))
+              .toArray(History.Operation[]::new));
+    }
+  }
+
+  /** Reports full disks only to the merge that it has just refused. */
+  private Object refuseMergeOutput(CallInterceptor.Call call) {
+    if (call.getMethodName().equals("putInBackground")) {
+      refusedCount++;
+      isDiskFull = true;
+      throw new FoldlakeException(ErrorCode.BACKPRESSURE, "the disk is full");
+    }
+    if (call.getMethodName().equals("hasSpaceForCommits") && isDiskFull) {
+      isDiskFull = false;
+      return false;
+    }
+    return call.invokeMethod();
+  }
+
+  @Test
   void freesTheOutputOfALargeCommitThatFillsTheDisks() {
     Scenario.runScenario(
         Map.of(),
@@ -96,6 +161,28 @@ class DiskSpaceScenarioTest {
           scenario.sleepSeconds(25);
 
           assertThat(refusedCount).isPositive();
+          assertThat(outputNames).isEmpty();
+        });
+  }
+
+  @Test
+  void freesTheChangelogOfADeleteThatFillsTheDisks() {
+    Scenario.runWideScenario(
+        2,
+        scenario -> {
+          scenario.commitRows(putRange(0, 600, "a".repeat(1000)));
+          scenario.cluster.setInterceptor(call -> limitOutput(call, "put"));
+
+          assertFailure(
+              ErrorCode.BACKPRESSURE,
+              () ->
+                  scenario.commitRows(
+                      LongStream.range(0, 600)
+                          .mapToObj(Scenario::delete)
+                          .toArray(History.Operation[]::new)));
+          assertThat(outputNames).anyMatch(name -> name.endsWith(".changelog"));
+          scenario.sleepSeconds(25);
+
           assertThat(outputNames).isEmpty();
         });
   }
@@ -113,7 +200,7 @@ class DiskSpaceScenarioTest {
       ((Collection<?>) call.arguments[0]).forEach(outputNames::remove);
     } else if (call.getMethodName().equals(putMethodName)
         && call.arguments[0] instanceof String name
-        && name.endsWith(".parquet")) {
+        && name.matches(".*[.](parquet|positions|changelog)")) {
       if (outputNames.size() == FREE_FILE_COUNT) {
         refusedCount++;
         throw new FoldlakeException(ErrorCode.BACKPRESSURE, "the disk is full");
