@@ -240,7 +240,7 @@ class DiskSpaceScenarioTest {
         scenario -> {
           scenario.cluster.setInterceptor(DiskSpaceScenarioTest::reportLowDisks);
           loadExpiredImages(scenario);
-          for (int round = 1; round <= 5; round++) {
+          for (long round = 1; round <= 5; round++) {
             scenario.sleepSeconds(15);
             commitExpiredImages(scenario, round * IMAGE_COUNT);
           }
