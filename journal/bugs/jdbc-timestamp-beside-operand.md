@@ -13,3 +13,15 @@ If it meets both kinds, or leaves its operator after mixing only with constants,
 | A table function's argument needs no check | `unnest([?, TIMESTAMPTZ '...'])` was shifted too. It is refused |
 
 It costs one more binding, unless the two readings are equal or the parameter is cast or compared with one plain column. The test is `JdbcTimesTest.keepsTheMeaningOfATimestampBesideOtherOperands`.
+
+## Derived columns
+
+A tester of this fix found that naming an expression brought the shift back: an alias or `max` of `coalesce(local_time, now())` counted 14 rows instead of 12, since a reference was trusted for its type.
+The fix had also begun to refuse `WITH bounds AS (SELECT coalesce(?, now()) ...)`, because it followed no value out of its operator.
+
+`PlanColumns` now resolves each reference to the expression that produced it, through projections, aggregates, windows, joins, unions and CTEs. Refusing every plan that converts a column was rejected: `local_time < now()` is one.
+Behind other operators, such as `EXCEPT`, and in lambdas, an instant is refused as ambiguous if a converted column has entered one. A time inside a struct or map is not followed, and counts as its type.
+
+A comparison with one plain column of instants now costs the additional binding too, since that column can be an alias. It was not timed.
+The tests are `JdbcTimesTest.keepsTheMeaningOfATimestampAcrossOperators`, `refusesATimestampBesideADerivedColumnOfUndeterminedKind` and `returnsATimestampThatMeetsOnlyConstantsOfOneKind`.
+Two conditions that `checkExactBound` expected to be refused, a scalar subquery and `= ANY([?, ...])`, must now give the right row.

@@ -89,8 +89,10 @@ final class TimestampParameters {
             hasTwoValues(values.get(index))
                 && occurrence.getRole() != ParameterDeclaration.Role.CAST
                 && !acceptsAnyInstant(occurrence)
-                && !plainComparisons.computeIfAbsent(
-                    occurrence.parent(), TimestampParameters::comparesOneColumn);
+                // A column of instants can be the alias of a converted column of local times.
+                && (expectedType.timeZone() != null
+                    || !plainComparisons.computeIfAbsent(
+                        occurrence.parent(), TimestampParameters::comparesOneColumn));
         if (isMarked) {
           markedIndexes.add(index);
         }

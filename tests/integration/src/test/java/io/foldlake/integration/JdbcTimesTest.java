@@ -252,14 +252,13 @@ class JdbcTimesTest extends JdbcClusterTest {
             "@ + INTERVAL 1 DAY = coalesce(?, EARLY) + INTERVAL 1 DAY AND ? BETWEEN @ AND LATE",
             "@ - coalesce(?, EARLY) = INTERVAL 0 DAY AND list_contains([?, EARLY], @)",
             "@ = ? AND @ < LATE AND EXISTS (FROM range(1) JOIN times t ON t.@ = coalesce(?, EARLY))",
+            "@ = (SELECT coalesce(?, EARLY)) AND @ = ANY([?, EARLY])",
             "coalesce(@, EARLY) = ? AND (SELECT max(@) FROM times WHERE id = 1) = coalesce(?, LATE)")) {
       String sql = condition.replace("@", column).replace("EARLY", early).replace("LATE", late);
       assertThat(findIds(sql, bound, bound)).as(sql).containsExactly("1");
     }
     for (String condition :
         List.of(
-            "@ = (SELECT coalesce(?, EARLY))",
-            "@ = ANY([?, EARLY])",
             "@ IN (SELECT ? UNION ALL SELECT EARLY)",
             "@ IN (FROM unnest([?, EARLY]))",
             "hour(@) = hour(coalesce(?, EARLY))",
@@ -281,6 +280,70 @@ class JdbcTimesTest extends JdbcClusterTest {
                 Timestamp.from(NOON),
                 Timestamp.valueOf(LOCAL_NOON)))
         .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT id, END AS e, OTHER FROM times) WHERE e = ?",
+        "SELECT id FROM (SELECT id, END AS e FROM times WHERE e = ?)",
+        "SELECT id FROM (SELECT id, END AS e FROM times ORDER BY OTHER LIMIT 9) WHERE e IN (?)",
+        "SELECT id FROM (SELECT DISTINCT id, END AS e FROM times) WHERE e = coalesce(?, now())",
+        "SELECT id FROM times GROUP BY id, OTHER HAVING max(END) = ?",
+        "SELECT id FROM times GROUP BY id, END HAVING END = ?",
+        "SELECT id FROM times QUALIFY max(END) OVER (PARTITION BY id) = ?",
+        "SELECT id FROM (SELECT id, unnest([END]) AS e FROM times) WHERE e = ?",
+        "SELECT id FROM (SELECT id, @ AS e FROM times UNION ALL SELECT 0, now()) WHERE e = ?",
+        "WITH a AS (FROM times), b AS (SELECT OTHER, END AS e, id FROM a) SELECT id FROM b WHERE e = ?",
+        "SELECT id FROM times JOIN (SELECT id, END AS e FROM times) USING (id) WHERE e = ?",
+        "SELECT a.id FROM times a JOIN (SELECT id, END AS e FROM times) b ON a.id = b.id AND e = ?",
+        "SELECT a.id FROM times a LEFT JOIN (SELECT id, END AS e FROM times) b ON a.id = b.id AND e = ? WHERE b.id > 0",
+        "SELECT id FROM times JOIN (SELECT id, coalesce(OTHER, now()) AS e FROM times) USING (id) WHERE e IS NOT NULL AND @ = ?",
+        "SELECT DISTINCT b.id FROM times a, range(2), (SELECT id, END AS e FROM times) b WHERE e = ?",
+        "SELECT id FROM (SELECT id, END AS e FROM times) WHERE id IN (FROM range(9)) AND e = ?",
+        "SELECT id FROM times a WHERE (SELECT max(END) FROM times WHERE id = a.id) = ?",
+        "SELECT id FROM (SELECT id, END AS e FROM times) a WHERE EXISTS (FROM times WHERE id >= a.id) AND e = ?",
+        "WITH bounds AS (SELECT coalesce(?, now()) AS e) SELECT id FROM times, bounds WHERE @ = e",
+        "WITH bounds AS (SELECT coalesce(?, TIMESTAMP '1970-01-01') AS e) SELECT id FROM times JOIN bounds ON @ = e"
+      })
+  void keepsTheMeaningOfATimestampAcrossOperators(String template) throws SQLException {
+    setJvmZone("Europe/Berlin");
+    String sql = template.replace("END", "coalesce(@, now())");
+    assertThat(
+            runQuery(
+                sql.replace("@", "local").replace("OTHER", "zoned"), Timestamp.valueOf(LOCAL_NOON)))
+        .containsExactly("1");
+    assertThat(runQuery(sql.replace("@", "zoned").replace("OTHER", "local"), Timestamp.from(NOON)))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM (SELECT coalesce(local, zoned) AS e FROM times) WHERE e = ?",
+        "FROM (SELECT local AS e FROM times UNION SELECT zoned FROM times) WHERE e = ?",
+        "FROM (SELECT local AS e FROM times EXCEPT SELECT now()) WHERE e = ?",
+        "SELECT list_filter([1], lambda x: e = ?) FROM (SELECT coalesce(local, now()) AS e FROM times)"
+      })
+  void refusesATimestampBesideADerivedColumnOfUndeterminedKind(String sql) {
+    setJvmZone("Europe/Berlin");
+    assertThatThrownBy(() -> runQuery(sql, Timestamp.valueOf(LOCAL_NOON)))
+        .hasMessageContaining("?::TIMESTAMPTZ");
+  }
+
+  @Test
+  void returnsATimestampThatMeetsOnlyConstantsOfOneKind() throws SQLException {
+    setJvmZone("Europe/Berlin");
+    try (Connection connection = openConnection()) {
+      ResultSet row =
+          readFirstRow(
+              connection,
+              "SELECT coalesce(?, now()), coalesce(?, TIMESTAMP '1970-01-01')",
+              Timestamp.from(NOON),
+              Timestamp.valueOf(LOCAL_NOON));
+      assertThat(row.getObject(1, Instant.class)).isEqualTo(NOON);
+      assertThat(row.getObject(2, LocalDateTime.class)).isEqualTo("2027-07-01T12:00:00.000004");
+    }
   }
 
   @Test
