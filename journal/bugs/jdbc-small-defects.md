@@ -15,3 +15,6 @@ beside a timestamp parameter or for UUIDs. Lists of instants, binary values or d
 
 For ATAN2 we did not have the JDBC specification itself. Copies of its function table in public source files say "Arctangent, in radians, of float2 / float1", and
 [the CONNX manual](https://documentation.softwareag.com/adabas/cxx145/cxx/userguide/CONNXCDD32E/ATAN2_float_exp1_float_exp2_.htm) says that ODBC has x first. InterSystems IRIS documents the other order.
+
+A tester of `PackedList` found that `id IN ?` was refused from 101 elements on. The parts were joined in parentheses, which made the list the single item of `IN (...)`.
+They are now the arguments of `list_concat`. The test is `JdbcListsTest.takesAListOfAnyLengthAfterIn`.

@@ -50,7 +50,8 @@ record PackedList(String elementType, List<String> parts) implements BoundValue 
 
   @Override
   public String formatExpression(List<SqlParameter> parameters) {
-    var expression = new StringJoiner(" || ", "(", ")");
+    // After IN, bare parentheses would make the list a single item.
+    var expression = new StringJoiner(", ", "list_concat(", ")");
     for (String part : parts) {
       parameters.add(SqlParameter.convertValue(part));
       expression.add("$" + parameters.size() + "::" + elementType + "[]");

@@ -28,6 +28,21 @@ class JdbcListsTest extends JdbcClusterTest {
   }
 
   @Test
+  void takesAListOfAnyLengthAfterIn() throws SQLException {
+    for (int elementCount : List.of(100, 101, 30_000)) {
+      List<Long> keys =
+          LongStream.range(0, elementCount).map(key -> 1_000_000 + 2 * key).boxed().toList();
+      assertThat(
+              runQuery(
+                  "SELECT count_if(range IN ?), count_if(range NOT IN ?), count_if(range::VARCHAR IN ?) FROM range(999990, 1000100)",
+                  keys,
+                  keys,
+                  keys.stream().map(String::valueOf).toList()))
+          .containsExactly("50, 60, 50");
+    }
+  }
+
+  @Test
   void keepsTheTypeAndValuesOfLongLists() throws SQLException {
     List<UUID> ids = IntStream.range(0, 30_000).mapToObj(index -> new UUID(1, index)).toList();
     assertThat(runQuery("SELECT ? = ANY(?)", ids.getLast(), ids)).containsExactly("true");
