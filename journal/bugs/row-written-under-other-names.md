@@ -33,3 +33,16 @@ A map lookup for each written column. After a name was reused, a handle that rea
 ## Tests
 
 `test_read_schemas.py`; `ClientSchemaTest.refusesANameThatAReadHasGivenToAnotherColumn` and `refusesABaseInWhichANameDenotesAnotherColumn`.
+
+## What the first fix missed
+
+A tester of that fix found three more cases, each of which 0.2.0 has too.
+
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| A stock client's conditional commit without `writer_id` still exchanged or erased columns | The committer takes the sent schema from the column checksums, which only a writer's commit had. Each conditional commit now has them, so no message changes | `test_compares_a_base_with_the_sent_schema_of_a_commit_without_a_writer` |
+| Rows from SQL were exchanged if names were exchanged between the base and the query | Only the base was compared. Now each later schema is too; the latest alone would miss an exchange that was reverted | `test_refuses_a_base_after_which_a_name_was_reused` |
+| After another handle widened a float column, a Java read-and-update changed 19.99 to 19.989999771118164 | `ArrowValues` accepts a double that prints as a float. `ReadColumns` now also refuses a writer's float column that was read as a double. Python already refused the value | `ClientSchemaTest.refusesAFloatForAColumnThatAReadHasReturnedAsADouble` |
+
+The second costs a `SCHEMA_CHANGED` for a commit that was read at its base, before the reuse, and was converted correctly. The server cannot tell it from the other, and the job's next base would be refused anyway.
+`test_refuses_a_base_whose_names_differ_whoever_has_read_it` expected that conversion, which is now tested with a rename that reuses no name.

@@ -85,5 +85,40 @@ def test_refuses_a_base_whose_names_differ_whoever_has_read_it(client, stale):
     with pytest.raises(pa.ArrowException, match="SCHEMA_CHANGED"), writer:
         writer.write_with_metadata(rows, json.dumps({"commit": True}).encode())
 
+    assert current.get_row(1) == {"id": 1, "destination": "DUB", "origin": "ORK"}
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_refuses_a_base_after_which_a_name_was_reused(client, stale, is_reverted):
+    current = client.open_table(stale.name)
+    base_snapshot_id = current.alter_table(*EXCHANGE) - 1
+    rows = client.run_query(f"FROM {stale.name}")
+    if is_reverted:
+        current.alter_table(*EXCHANGE)
+    expected = current.get_row(1)
+
+    with pytest.raises(foldlake.SchemaChangedError, match=f"base_snapshot_id={base_snapshot_id}"):
+        stale.upsert_rows(rows, base_snapshot_id=base_snapshot_id)
+    assert current.get_row(1) == expected
+
+
+def test_converts_a_conditional_commit_after_a_rename_that_reuses_no_name(client, stale):
+    current = client.open_table(stale.name)
+    altered_id = current.alter_table(foldlake.rename_column("origin", "start"))
     stale.upsert_rows([{**ROW, "origin": "SNN"}], base_snapshot_id=altered_id - 1)
-    assert current.get_row(1) == {"id": 1, "destination": "SNN", "origin": "ORK"}
+    assert current.get_row(1) == {"id": 1, "start": "SNN", "destination": "ORK"}
+
+
+@pytest.mark.parametrize("changes", [EXCHANGE, REPLACEMENT], ids=["exchange", "replacement"])
+def test_compares_a_base_with_the_sent_schema_of_a_commit_without_a_writer(client, stale, changes):
+    current = client.open_table(stale.name)
+    altered_id = current.alter_table(*changes)
+    expected = current.get_row(1)
+    command = {"op": "commit", "table": stale.name, "schema_snapshot_id": 0, "base_snapshot_id": altered_id}
+    rows = pa.RecordBatch.from_pylist([expected], stale.schema)
+    writer, _ = current.pool.get_connection()[1].do_put(
+        flight.FlightDescriptor.for_command(json.dumps(command)), rows.schema
+    )
+    with pytest.raises(pa.ArrowException, match="SCHEMA_CHANGED"), writer:
+        writer.write_with_metadata(rows, json.dumps({"commit": True}).encode())
+    assert current.get_row(1) == expected

@@ -224,7 +224,8 @@ public final class TableWriter implements AutoCloseable {
     FoldlakeException mismatch =
         table
             .getReadColumns()
-            .findMismatch(schema.getFields(), fieldIds, table.getSchemaGeneration());
+            .findMismatch(
+                schema.getFields(), table.getSchema(), fieldIds, table.getSchemaGeneration());
     if (mismatch != null && !table.isRepetition(writerId, pipeline.getNextSequence())) {
       throw mismatch;
     }

@@ -3,6 +3,7 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.Filter;
@@ -13,6 +14,10 @@ import io.foldlake.client.TableChange;
 import io.foldlake.client.TableWriter;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +115,43 @@ class ClientSchemaTest extends RunningClusterTest {
           .hasMessageStartingWith("SCHEMA_CHANGED");
       assertThat(writer.commitRows(rows).sequence()).isEqualTo(1);
     }
+  }
+
+  private void commitRate(Table table, Object rate) {
+    try (TableWriter writer = table.openWriter();
+        var rows =
+            ArrowValues.createBatch(
+                table.getSchema(), List.of(List.of(1L, rate)), client.getAllocator())) {
+      writer.commitRows(rows);
+    }
+  }
+
+  private static Object readRate(Table table) {
+    try (var session = table.openLookupSession()) {
+      return session.lookUpRow(1L).orElseThrow().get("rate");
+    }
+  }
+
+  @Test
+  void refusesAFloatForAColumnThatAReadHasReturnedAsADouble() {
+    var schema =
+        new Schema(
+            List.of(
+                Field.notNullable("id", new ArrowType.Int(64, true)),
+                Field.nullable(
+                    "rate", new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE))));
+    Table stale = client.createTable("rates", schema, List.of("id"), 1, Map.of());
+    Table current = client.openTable("rates");
+    current.alterTable(List.of(TableChange.widenColumn("rate", "double")));
+    // This handle has not read the widened column.
+    commitRate(stale, 0.5f);
+    commitRate(current, 19.99);
+
+    Object rate = readRate(stale);
+    assertThatThrownBy(() -> commitRate(stale, rate)).hasMessageStartingWith("SCHEMA_CHANGED");
+    stale.refreshSchema();
+    commitRate(stale, readRate(stale));
+    assertThat(readRate(current)).isEqualTo(19.99);
   }
 
   @Test

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +108,25 @@ public record TableDefinition(
     return columns;
   }
 
+  /**
+   * Returns a name that denotes one column in {@code schemaSnapshotId}, and another in {@code
+   * firstSnapshotId} or in any later snapshot.
+   */
+  public @Nullable String findReusedNameSince(long firstSnapshotId, long schemaSnapshotId) {
+    return LongStream.concat(
+            LongStream.of(firstSnapshotId),
+            history.revisions().stream()
+                .skip(history.countRevisions(firstSnapshotId))
+                .mapToLong(DefinitionHistory.Revision::snapshotId))
+        .distinct()
+        .mapToObj(snapshotId -> findReusedName(snapshotId, schemaSnapshotId))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns a name that denotes one column in the first snapshot and another in the second. */
-  public @Nullable String findReusedName(long firstSnapshotId, long secondSnapshotId) {
+  private @Nullable String findReusedName(long firstSnapshotId, long secondSnapshotId) {
     if (history.countRevisions(firstSnapshotId) == history.countRevisions(secondSnapshotId)) {
       return null;
     }

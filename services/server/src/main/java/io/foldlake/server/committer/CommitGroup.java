@@ -563,12 +563,13 @@ final class CommitGroup {
         checksums == null
             ? commit.getDescriptor().schemaSnapshotId()
             : checksums.schemaSnapshotId();
-    String reusedName = base.getDefinition().findReusedName(snapshotId, schemaSnapshotId);
+    // The rows can have been read at any snapshot since the base.
+    String reusedName = base.getDefinition().findReusedNameSince(snapshotId, schemaSnapshotId);
     if (reusedName != null) {
       refuseBase(
           commit,
           ErrorCode.SCHEMA_CHANGED,
-          "a snapshot in which column=%s is another column than in the commit's schema_snapshot_id=%d; refresh the schema and read the rows again"
+          "a snapshot in or after which column=%s is another column than in the commit's schema_snapshot_id=%d; refresh the schema and read the rows again"
               .formatted(reusedName, schemaSnapshotId));
       return false;
     }

@@ -308,7 +308,10 @@ public final class StagedCommit {
         sampleKeys(),
         definition.getSchemaSnapshotId(),
         null,
-        writerId == null ? null : hasher.getColumnChecksums(sourcePosition),
+        // A condition is checked against the schema in which the rows were sent.
+        writerId == null && (origin == null || origin.condition() == null)
+            ? null
+            : hasher.getColumnChecksums(sourcePosition),
         hasher.getReusedNameHashes(),
         writerEpoch,
         false,
