@@ -29,6 +29,12 @@ public interface Membership {
     return false;
   }
 
+  /** As {@link #hasReachedLeaderWithin}, but false for a removed node, which is answered too. */
+  default boolean isConnectedWithin(Duration duration) {
+    return hasReachedLeaderWithin(duration)
+        && getView().nodes().containsKey(getLocalNode().nodeId());
+  }
+
   /** Returns {@code timeout}, which suits a fast network, extended by the measured delay. */
   default Duration addNetworkDelay(Duration timeout) {
     return timeout;

@@ -29,7 +29,7 @@ public final class NodeHandler extends ReadOnlyHandler {
   @Override
   Response createResponse(URI uri) throws IOException {
     boolean isReady =
-        membership.hasReachedLeaderWithin(ClusterInspector.LEADER_TIMEOUT)
+        membership.isConnectedWithin(ClusterInspector.LEADER_TIMEOUT)
             && hasRecovered.getAsBoolean();
     String path = uri.getRawPath();
     if (path.equals("/") && membership.getLocalNode().roles().contains(NodeRole.GATEWAY)) {

@@ -116,7 +116,7 @@ final class NodeStatistics implements NodeDescriber {
 
   @Override
   public boolean isConnected() {
-    return membership.hasReachedLeaderWithin(CONNECTION_TIMEOUT);
+    return membership.isConnectedWithin(CONNECTION_TIMEOUT);
   }
 
   @Override
