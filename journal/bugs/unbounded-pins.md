@@ -26,6 +26,10 @@ The new rules apply to new pin kinds and a new field of `DeleteToken`, so older 
 **Cost.** The snapshots after a pinned one now expire on time, and `earliest_snapshot_id` passes a pin as it passes a tag. Each snapshot with a long read costs a log entry every 8 s
 for each gateway. Each read sets and cancels a timer; that was not timed.
 
+**Regressions.** A tester of the fix found two. A scan that opened a pinned snapshot while the floor passed it got `SNAPSHOT_EXPIRED`, in 22 of 308 scans; it now falls back to the pin of a long read
+(`opensAPinnedSnapshotWhileTheFloorPassesIt`). A long scan could not resume after a lost connection, because its pin ended within 500 ms; that of an incomplete scan now ends after 30 s (`keepsTheSnapshotOfAnIncompleteLongReadForItsResumption`).
+Delaying the end of every long read failed `RetentionScenarioTest.keepsSnapshotWhileItIsScanned`.
+
 **Unchanged.** An Iceberg load keeps all later snapshots for an hour. A reader can still pin many snapshots, up to 10,000, each under a name of its own.
 
 **Tests.** `UnboundedRetentionScenarioTest.limitsARenewedPinByConsumerMaxLag` (formerly expected to fail), `keepsOnlyThePinnedSnapshotAndItsChangelog` and `keepsOnlyTheSnapshotOfAStalledReader`;

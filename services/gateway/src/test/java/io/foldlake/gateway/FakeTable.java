@@ -225,6 +225,7 @@ final class FakeTable {
     return createStub(
         SnapshotReader.class,
         Map.of(
+            "keepForResumption", _ -> null,
             "getSnapshot",
                 _ ->
                     createStub(

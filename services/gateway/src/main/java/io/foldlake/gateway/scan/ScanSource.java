@@ -80,6 +80,7 @@ public final class ScanSource implements MessageSource {
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
   private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
   private volatile boolean isClosed;
+  private volatile boolean isComplete;
 
   public ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
@@ -206,6 +207,7 @@ public final class ScanSource implements MessageSource {
                   bucket, CompletableFuture.completedFuture(new Chunk(List.of(), null))));
     }
     if (pending.isEmpty()) {
+      isComplete = true;
       return null;
     }
     // The signal is renewed before the chunks are examined, so that no completion is missed.
@@ -237,6 +239,9 @@ public final class ScanSource implements MessageSource {
   @Override
   public void close() {
     isClosed = true;
+    if (!isComplete) {
+      snapshot.keepForResumption();
+    }
     memoryReleases.forEach(Runnable::run);
     snapshot.close();
   }

@@ -256,7 +256,8 @@ final class ClusterTable implements TableHandle {
           () -> {
             held.release().run();
             unpinSnapshot.run();
-          });
+          },
+          () -> pins.keepForResumption(snapshot.getSnapshotId()));
     } catch (RuntimeException e) {
       held.release().run();
       throw e;

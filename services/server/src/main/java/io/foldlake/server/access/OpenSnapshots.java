@@ -8,6 +8,7 @@ import io.foldlake.server.ServerContext;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class OpenSnapshots {
   /** After this time, a read keeps only its own snapshot. */
   private static final Duration SHORT_READ_DURATION = Duration.ofSeconds(10);
 
+  /** How long the snapshot of an incomplete long read outlasts it. */
+  private static final Duration RESUME_DURATION = Duration.ofSeconds(30);
+
   private record PinKey(long snapshotId, PinKind kind) {}
 
   private record SharedPin(SnapshotPins pin, int readerCount) {}
@@ -32,6 +36,8 @@ final class OpenSnapshots {
   private final String tableId;
   private final SnapshotPins floorPin;
   private final Map<PinKey, SharedPin> singlePins = new ConcurrentHashMap<>();
+
+  private final Set<Long> resumableSnapshotIds = ConcurrentHashMap.newKeySet();
 
   OpenSnapshots(ServerContext context, String tableId) {
     this.context = context;
@@ -46,7 +52,7 @@ final class OpenSnapshots {
    */
   Runnable pinSnapshot(TableState state, long snapshotId, boolean isBase) {
     if (snapshotId < state.snapshotFloor() && state.readableSnapshotIds().contains(snapshotId)) {
-      return pinSingleSnapshot(new PinKey(snapshotId, PinKind.LONG_READ));
+      return pinLongRead(snapshotId);
     }
     if (snapshotId < state.snapshotFloor()
         || (state.isSnapshotKept(snapshotId)
@@ -54,7 +60,16 @@ final class OpenSnapshots {
       // The floor can pass a tagged snapshot, and a long read of it must not hold all later ones.
       return pinSingleSnapshot(new PinKey(snapshotId, PinKind.SINGLE_SNAPSHOT));
     }
-    floorPin.pinSnapshot(snapshotId);
+    try {
+      floorPin.pinSnapshot(snapshotId);
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED
+          || !state.readableSnapshotIds().contains(snapshotId)) {
+        throw e;
+      }
+      // The floor has passed the pinned snapshot since the state was read.
+      return pinLongRead(snapshotId);
+    }
     Runnable floorRelease = () -> floorPin.unpinSnapshot(snapshotId);
     if (isBase) {
       return floorRelease;
@@ -79,8 +94,7 @@ final class OpenSnapshots {
                 return;
               }
               try {
-                Runnable singleRelease =
-                    pinSingleSnapshot(new PinKey(snapshotId, PinKind.LONG_READ));
+                Runnable singleRelease = pinLongRead(snapshotId);
                 (release.compareAndSet(floorRelease, singleRelease) ? floorRelease : singleRelease)
                     .run();
               } catch (FoldlakeException e) {
@@ -90,6 +104,24 @@ final class OpenSnapshots {
                 }
               }
             });
+  }
+
+  private Runnable pinLongRead(long snapshotId) {
+    Runnable release = pinSingleSnapshot(new PinKey(snapshotId, PinKind.LONG_READ));
+    return () -> {
+      if (resumableSnapshotIds.remove(snapshotId)) {
+        var _ = context.scheduler().schedule(RESUME_DURATION, release);
+      } else {
+        release.run();
+      }
+    };
+  }
+
+  /** Delays the next release of a long read of the snapshot. Does not block. */
+  void keepForResumption(long snapshotId) {
+    if (singlePins.containsKey(new PinKey(snapshotId, PinKind.LONG_READ))) {
+      resumableSnapshotIds.add(snapshotId);
+    }
   }
 
   private Runnable pinSingleSnapshot(PinKey key) {

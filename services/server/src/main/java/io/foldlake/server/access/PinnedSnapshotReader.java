@@ -24,10 +24,16 @@ final class PinnedSnapshotReader implements SnapshotReader {
   private final SnapshotResolver resolver;
   private final Snapshot snapshot;
   private final Runnable unpinSnapshot;
+  private final Runnable extendPin;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   PinnedSnapshotReader(
-      TableEngine engine, SnapshotResolver resolver, Snapshot snapshot, Runnable unpinSnapshot) {
+      TableEngine engine,
+      SnapshotResolver resolver,
+      Snapshot snapshot,
+      Runnable unpinSnapshot,
+      Runnable extendPin) {
+    this.extendPin = extendPin;
     this.engine = engine;
     this.resolver = resolver;
     this.snapshot = snapshot;
@@ -118,6 +124,11 @@ final class PinnedSnapshotReader implements SnapshotReader {
 
   private <T> T readFiles(Supplier<T> read) {
     return resolver.readSnapshotFiles(snapshot.getSnapshotId(), read);
+  }
+
+  @Override
+  public void keepForResumption() {
+    extendPin.run();
   }
 
   @Override

@@ -62,6 +62,9 @@ public interface SnapshotReader extends AutoCloseable {
   /** Reads stored bytes of a data file of the snapshot. */
   ByteBuffer readFileRange(ObjectRef file, long offset, int length);
 
+  /** Lets the pin of a long read outlast {@link #close}, so that its client can resume it. */
+  void keepForResumption();
+
   /** Releases the pin. Later reads succeed for as long as the snapshot is retained otherwise. */
   @Override
   void close();

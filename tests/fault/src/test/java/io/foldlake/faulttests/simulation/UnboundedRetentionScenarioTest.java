@@ -100,6 +100,61 @@ class UnboundedRetentionScenarioTest {
         });
   }
 
+  @Test
+  void keepsTheSnapshotOfAnIncompleteLongReadForItsResumption() {
+    runScenario(
+        Map.of("snapshot_retention", "1s", "changelog_retention", "1s"),
+        scenario -> {
+          long snapshotId = scenario.commitRows(Scenario.put(1, "read"));
+          SnapshotReader reader =
+              scenario.callTable(scenario.findCommitter(), table -> table.openSnapshot(null));
+          replaceRowAndExpire(scenario);
+
+          reader.keepForResumption();
+          reader.close();
+
+          scenario.sleepSeconds(20);
+          assertThat(scenario.scanRows(snapshotId)).isEqualTo(Map.of(1L, "read"));
+          scenario.sleepSeconds(13);
+          assertThat(scenario.readState().listKeptSnapshotIds()).isEmpty();
+        });
+  }
+
+  @Test
+  void opensAPinnedSnapshotWhileTheFloorPassesIt() {
+    runScenario(
+        Map.of("snapshot_retention", "1s"),
+        scenario -> {
+          long snapshotId = scenario.commitRows(Scenario.put(1, "pinned"));
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.updateClientPin(
+                  tableId,
+                  "client:export",
+                  snapshotId,
+                  Duration.ofHours(1),
+                  null,
+                  Requester.UNRESTRICTED));
+          scenario.commitRows(Scenario.put(1, "later"));
+          var delayCount = new AtomicLong();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("setReadPin") && delayCount.getAndIncrement() == 0) {
+              call.node.getProcess().sleep(Duration.ofSeconds(4));
+            }
+            return call.invokeMethod();
+          });
+          assertThat(scenario.readState().snapshotFloor()).isLessThanOrEqualTo(snapshotId);
+
+          scenario.callTable(
+              scenario.findCommitter(),
+              table -> {
+                table.openSnapshot(snapshotId).close();
+                return true;
+              });
+
+          assertThat(scenario.readState().snapshotFloor()).isGreaterThan(snapshotId);
+        });
+  }
+
   private static void replaceRowAndExpire(Scenario scenario) {
     for (int index = 0; index < 10; index++) {
       scenario.commitRows(Scenario.put(1, "later" + index));
