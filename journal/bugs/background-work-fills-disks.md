@@ -26,6 +26,7 @@ In one run each, the other table then had no refusal. All 8,000 rows expired wit
 A tester of the fix found that the limit also throttled a table in a steady state: one commit for each pass, with a delay that doubled to 5 minutes. A writer of 2 MB/s
 then filled a disk that had between one and two reserves free. A pass may now also delete as many rows as the table has gained since the previous one, and the delay
 does not grow while the table does. `keepsUpWithWritersOnLowDisks` shows it.
+Its cost: after a load of 544 MB of expired rows between two passes, on a disk of 1 GiB, another table got `BACKPRESSURE` for 6 s in 2 of 4 runs.
 
 ## A second regression: the merge delay outlasted the full disk
 

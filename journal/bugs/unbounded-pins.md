@@ -30,6 +30,8 @@ for each gateway. Each read sets and cancels a timer; that was not timed.
 (`opensAPinnedSnapshotWhileTheFloorPassesIt`). A long scan could not resume after a lost connection, because its pin ended within 500 ms; that of an incomplete scan now ends after 30 s (`keepsTheSnapshotOfAnIncompleteLongReadForItsResumption`).
 Delaying the end of every long read failed `RetentionScenarioTest.keepsSnapshotWhileItIsScanned`.
 
+A third is open: a long read keeps no changelog, so a query of `at_snapshot(N)` and `changes(N, M)` failed midway under a short `changelog_retention`, in 2 of 2 runs. It has no test.
+
 **Unchanged.** An Iceberg load keeps all later snapshots for an hour. A reader can still pin many snapshots, up to 10,000, each under a name of its own.
 
 **Tests.** `UnboundedRetentionScenarioTest.limitsARenewedPinByConsumerMaxLag` (formerly expected to fail), `keepsOnlyThePinnedSnapshotAndItsChangelog` and `keepsOnlyTheSnapshotOfAStalledReader`;
