@@ -20,7 +20,7 @@ A tester of this fix found that naming an expression brought the shift back: an 
 The fix had also begun to refuse `WITH bounds AS (SELECT coalesce(?, now()) ...)`, because it followed no value out of its operator.
 
 `PlanColumns` now resolves each reference to the expression that produced it, through projections, aggregates, windows, joins, unions and CTEs. Refusing every plan that converts a column was rejected: `local_time < now()` is one.
-Behind other operators, such as `EXCEPT`, and in lambdas, an instant is refused as ambiguous if a converted column has entered one. A time inside a struct or map is not followed, and counts as its type.
+Behind other operators, such as `EXCEPT`, and in lambdas, structs and maps, an instant is refused as ambiguous if a converted column has entered one.
 
 A comparison with one plain column of instants now costs the additional binding too, since that column can be an alias. It was not timed.
 The tests are `JdbcTimesTest.keepsTheMeaningOfATimestampAcrossOperators`, `refusesATimestampBesideADerivedColumnOfUndeterminedKind` and `returnsATimestampThatMeetsOnlyConstantsOfOneKind`.

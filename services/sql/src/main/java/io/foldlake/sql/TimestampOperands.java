@@ -51,6 +51,7 @@ final class TimestampOperands implements PlanColumns.Analysis<TimestampOperands.
    */
   private record Expression(
       @Nullable TimeKind kind,
+      boolean hasFields,
       boolean isCast,
       boolean testsFirst,
       int inputIndex,
@@ -112,6 +113,7 @@ final class TimestampOperands implements PlanColumns.Analysis<TimestampOperands.
         node,
         new Expression(
             findKind(BoundPlan.getType(node)),
+            hasFields(BoundPlan.getType(node)),
             BoundPlan.isCast(node),
             node.path("type").asText().matches("COMPARE_(NOT_)?(BETWEEN|IN)"),
             node.path("expression_class").asText().endsWith("_REF")
@@ -205,6 +207,14 @@ final class TimestampOperands implements PlanColumns.Analysis<TimestampOperands.
       } else if (result.kind != null && result.parameterNames.isEmpty()) {
         (result.readsColumn ? result.columnKinds : result.constantKinds).add(result.kind);
       }
+      // The fields of a struct or map are not followed.
+      dropsConvertedColumn |=
+          expression.hasFields() && times.stream().anyMatch(TimestampOperands::isConvertedColumn);
+      if (dropsConvertedColumn
+          && result.kind != null
+          && expression.operands().stream().anyMatch(Expression::hasFields)) {
+        result.columnKinds.add(TimeKind.LOCAL);
+      }
     }
     return result;
   }
@@ -270,6 +280,10 @@ final class TimestampOperands implements PlanColumns.Analysis<TimestampOperands.
     for (String name : expression.parameterNames) {
       kindsByName.computeIfAbsent(name, _ -> EnumSet.noneOf(TimeKind.class)).addAll(kinds);
     }
+  }
+
+  private static boolean hasFields(JsonNode type) {
+    return type.findValue("child_types") != null;
   }
 
   private static @Nullable TimeKind findKind(JsonNode type) {

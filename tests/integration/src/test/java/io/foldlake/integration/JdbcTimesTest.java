@@ -321,6 +321,8 @@ class JdbcTimesTest extends JdbcClusterTest {
   @ValueSource(
       strings = {
         "FROM (SELECT coalesce(local, zoned) AS e FROM times) WHERE e = ?",
+        "FROM (SELECT struct_pack(e := coalesce(local, now())) AS s FROM times) WHERE s.e = ?",
+        "FROM (SELECT map([1], [coalesce(local, now())]) AS m FROM times) WHERE m[1] = ?",
         "FROM (SELECT local AS e FROM times UNION SELECT zoned FROM times) WHERE e = ?",
         "FROM (SELECT local AS e FROM times EXCEPT SELECT now()) WHERE e = ?",
         "SELECT list_filter([1], lambda x: e = ?) FROM (SELECT coalesce(local, now()) AS e FROM times)"
