@@ -38,6 +38,7 @@ Ending the long delay by the free space was not chosen: an owner knows only whet
 The costs: until the long delay ends, such a bucket merges pairs, which rewrites more bytes and keeps commits paced; and a pair that does not fit passes through the reserve every 15 s.
 
 `resumesCommitsOnceOtherDataLeavesTheDisks` failed without the fix, and `delaysTheSmallestMergeOfABucketWhileItDoesNotFit` bounds the attempts.
+The tester's script then had no refusal, and the script of the failed merge still passed, in one run each.
 The tests had come to count only Parquet files as leftovers. They count changelog and position files again, and `freesTheChangelogOfADeleteThatFillsTheDisks` has a commit that writes a changelog.
 
 ## Alternatives

@@ -11,3 +11,5 @@
 
 **Fix left to try.** Keep a reserve file in `coordinator/` and release it at the first `ENOSPC`, as `identity.reserve` does. Overwrite the term and the vote in two preallocated slots.
 The other program can take the released blocks first, so a preallocated segment is the safer form.
+
+**Test.** `KnownQuorumIssueTest.servesReadsAfterAnElectionOnFullDisks`, expected to fail. It refuses a sync once a member's files take more blocks than before.

@@ -15,3 +15,5 @@ although it may share nearly all runs with the head. `TableRestore.commitDiffere
 The first lets one query exceed the budget by any number of tables, so the second is safer.
 
 The fix of STOP-27 stays: without it such requests end the node, whereas this bug refuses one request.
+
+**Test.** `test_heap_budgets.py::test_answers_a_lone_query_of_a_large_earlier_snapshot`, expected to fail.

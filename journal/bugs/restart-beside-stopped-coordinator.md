@@ -11,3 +11,5 @@ Service resumes within 5 s of the third's start, or after an operator's override
 
 **Fix left to try.** Apply the override after a timeout, followed by the catalog check, which restores what the override loses. The missing member must then discard its log when it returns.
 This must not turn the outage into a loss: `DamagedDiskTest.waitsForTheOnlyMemberThatHoldsTheLastCommits` has the same steps with an old disk.
+
+**Test.** `KnownQuorumIssueTest.servesReadsAfterARestartBesideAStoppedMember`, expected to fail. It waits 8 s, so a fix with a longer timeout must extend that.

@@ -11,3 +11,6 @@
 
 **Fix left to try.** Time out the calls on spill files, and refuse the commit as retryable. The retry must reach another gateway, so `check_health` should follow the disk's probe too.
 A write that timed out still uses its buffers, which must stay reserved until it returns.
+
+**Test.** `KnownIssueScenarioTest.answersALargeCommitWhileItsGatewaysDiskStalls`, expected to fail. The simulation does not use `Node`, so the timeout belongs in `TableServer`.
+A first version passed for the wrong reason: the simulated client has a timeout of its own.

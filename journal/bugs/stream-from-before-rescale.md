@@ -11,3 +11,6 @@ A new stream takes 0.6 s, so reopening the stream is the remedy. From 16 to 2,04
 which multiplies the chunks, and `StagedCommit.selectSplitRows` hashes the whole commit for each.
 
 **Fix left to try.** Stage each commit with the current bucket count, and divide a sample's size among its buckets.
+
+**Test.** `KnownIssueScenarioTest.preparesACommitOfAStreamFromBeforeARescaleInAsFewChunksAsANewOne`, expected to fail: 24 chunks against 1, after a rescale from 1 to 256 buckets.
+A commit of such a stream that has spilled is refused as retryable instead.

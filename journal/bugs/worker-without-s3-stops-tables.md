@@ -12,3 +12,5 @@ With that worker stopped, all tables commit. No data is lost.
 A node registers before `StoreIdentityCheck` ends.
 
 **Fix left to try.** Report an unconfirmed or failing store in the heartbeat, treat that node as unavailable while another worker's store works, and add a problem code. That changes a node-to-node message.
+
+**Test.** `KnownIssueScenarioTest.commitsWhileTheStoreRefusesOnlyTheCommitter`, expected to fail. It refuses the puts of one node in the simulation, and checks neither the status nor a new node.

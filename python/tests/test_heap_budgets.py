@@ -143,3 +143,34 @@ def test_merges_many_runs_of_a_wide_table(node, client):
     node.run_action("run_maintenance", table="wide", task="compact")
     result = node.run_action("verify_table", table="wide")
     assert (result["row_count"], result["violations"]) == (56 * 480, [])
+
+
+class SnapshotBudgetError(Exception):
+    """A request was refused because open snapshots fill their budget."""
+
+
+@pytest.mark.xfail(
+    reason="OTHER-22: a query waits for the memory of the head snapshot that it holds itself",
+    raises=SnapshotBudgetError,
+    strict=True,
+)
+def test_answers_a_lone_query_of_a_large_earlier_snapshot(node, client):
+    """A snapshot has the key bounds of each slice, so these take over half of the budget."""
+    commit_count, row_count = 12, 12_000
+    table = client.create_table("stock", {"id": ["a"]}, "id", bucket_count=4096)
+    snapshot_ids = [
+        int(
+            table.upsert_rows(
+                {"id": [f"{key}-{index}".ljust(64, "x") for key in range(row_count)]}
+            ).snapshot_id
+        )
+        for index in range(commit_count)
+    ]
+
+    try:
+        counts = node.query_row(f"SELECT count(*) FROM at_snapshot('stock', {snapshot_ids[-2]})")
+    except pa.ArrowException as error:
+        if "BACKPRESSURE" in str(error) and "open snapshots" in str(error):
+            raise SnapshotBudgetError from error
+        raise
+    assert counts == [(commit_count - 1) * row_count]

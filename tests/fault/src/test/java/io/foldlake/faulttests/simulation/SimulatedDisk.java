@@ -36,6 +36,7 @@ final class SimulatedDisk {
   private double errorProbability;
   private long maxLatencyNanos = 1_000_000;
   private boolean isFull;
+  private boolean areWritesStalled;
   private Duration lookupLatency = Duration.ZERO;
   private String stalledObjectName;
 
@@ -52,6 +53,11 @@ final class SimulatedDisk {
     this.errorProbability = errorProbability;
     maxLatencyNanos = maxLatency.toNanos();
     this.isFull = isFull;
+  }
+
+  /** Blocks every later write for ever. */
+  void stallWrites() {
+    areWritesStalled = true;
   }
 
   /** Makes the size of a file as slow to get as when its inode is not cached. */
@@ -283,6 +289,9 @@ final class SimulatedDisk {
       return new OutputFile() {
         @Override
         public void write(ByteBuffer source) throws IOException {
+          if (areWritesStalled) {
+            new CompletableFuture<Void>().join();
+          }
           beginOperation();
           if (computeFreeBytes() < source.remaining()) {
             throw new IOException("No space left on device");

@@ -103,6 +103,10 @@ final class SimulatedNode {
     return disks.getFirst();
   }
 
+  SimulatedDisk getSpillDisk() {
+    return spillDisk;
+  }
+
   List<SimulatedDisk> listDisks() {
     return List.copyOf(disks);
   }
