@@ -52,7 +52,7 @@ It also showed that `generate_series` steps to the earlier of two equal local ti
 Those runs had 4,800 queries. After their fixes, 5,400 queries agreed with PostgreSQL or were refused, 4,800 of them from new seeds. All 45 refusals were DuckDB's own, for `TIMESTAMP_NS` beside an instant.
 That is short of the 20,000 that we aimed at: four shared cores ran about six a second. PostgreSQL has no nanoseconds, so the generated values have whole microseconds, and lists, structs and maps are not generated.
 
-By reading, we also found that `floor(0.30 / 0.1)` was 2. Directly inside `floor`, `ceil` and `trunc`, both operands are now scaled to whole numbers first.
+By reading, we also found that `floor(0.30 / 0.1)` was 2. Directly inside `floor`, `ceil` and `trunc`, both operands were then scaled to whole numbers first. That was wrong for large scales, and [an exact division replaced it](bugs/sql-corrections-broke-queries.md), among other fixes.
 
 We also ran 5,417 self-contained queries of DuckDB 2.0.1's own tests on 0.2.0 and on an early state of this change. 44 differed. Most were the intended roundings and refusals; they showed one refusal of `approx_quantile` of zoned times and the rounding of `fill`, both since corrected.
 Three were recursions with `USING KEY` that ran into the timeout of 60 s on loaded cores, one of them on 0.2.0. We did not find out why.

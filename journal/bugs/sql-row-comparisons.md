@@ -1,4 +1,4 @@
-# WRONG-sql-rows: a join on `(a, b) = (c, d)` matched nulls
+# WRONG-48: a join on `(a, b) = (c, d)` matched nulls
 
 Found by independent testing of 0.2.0: such a join counted 185 rows for PostgreSQL's 144. The extended comparison with PostgreSQL then found that `(t, id) IN (('2027-01-01', 1))` matched nothing.
 

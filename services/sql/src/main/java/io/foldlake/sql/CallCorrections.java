@@ -15,16 +15,35 @@ final class CallCorrections {
   /** The first and the second of two middle values, for fewer than 10^15 values. */
   private static final String MIDDLE_FRACTIONS = "[0.5, 0.500000000000001]";
 
-  /** The significant digits of a double. */
-  private static final int MAX_SCALED_DIGITS = 15;
-
   private static final Pattern CALENDAR_PART =
       Pattern.compile(
           "(?i)d|days?|dayofmonth|w|weeks?|mons?|months?|quarters?|y|yrs?|years?|decades?|centur(y|ies)");
 
   private static final Pattern HOUR_PART = Pattern.compile("(?i)h|hrs?|hours?");
 
-  private static final String HOUR_START = ZonedHours.FUNCTION_NAME + "($1, $2)";
+  // In these templates, $1 is the date part.
+  private static final String IS_HOUR = formatPartCondition(HOUR_PART);
+  private static final String IS_CALENDAR_PART = formatPartCondition(CALENDAR_PART);
+  private static final String HOUR_START = ZonedHours.FUNCTION_NAME + "($2, " + IS_HOUR + ")";
+  private static final String HOUR_DIFFERENCE =
+      "date_diff('minute', %s, %s) // 60".formatted(HOUR_START, HOUR_START.replace("$2", "$3"));
+  private static final String CALENDAR_DIFFERENCE =
+      "date_diff($1, CAST($2 AS DATE), CAST($3 AS DATE))";
+
+  /** No call has a part that {@link #checkZonedCall} refuses, even if DuckDB folds $1. */
+  private static final String ANY_PART_START =
+      "%1$s(date_trunc(CASE WHEN %2$s THEN 'minute' ELSE $1 END, $2), %2$s)"
+          .formatted(ZonedHours.FUNCTION_NAME, IS_HOUR);
+
+  private static final String ANY_PART_DIFFERENCE =
+      """
+      CASE WHEN %1$s THEN %2$s WHEN %3$s THEN %4$s
+      ELSE date_diff(CASE WHEN %1$s OR %3$s THEN 'minute' ELSE $1 END, $2, $3) END\
+      """
+          .formatted(IS_HOUR, HOUR_DIFFERENCE, IS_CALENDAR_PART, CALENDAR_DIFFERENCE);
+
+  private static final String ANY_TYPE_HOUR_START =
+      "date_trunc('minute', $2) - to_minutes(CASE WHEN " + IS_HOUR + " THEN minute($2) END)";
 
   private final TypedTree tree;
   private final SyntaxTrees trees;
@@ -34,6 +53,10 @@ final class CallCorrections {
     trees = tree.getTrees();
   }
 
+  private static String formatPartCondition(Pattern partPattern) {
+    return "regexp_full_match(CAST($1 AS VARCHAR), '" + partPattern + "')";
+  }
+
   /** Corrects one node, after its children. */
   void correctNode(JsonNode node) {
     if (hasClass(node, "CAST")) {
@@ -41,10 +64,15 @@ final class CallCorrections {
     } else if (SyntaxTrees.hasType(node, "ARRAY_EXTRACT")) {
       correctJsonSubscript(node);
     } else if (SyntaxTrees.hasType(node, "ARRAY_SLICE")) {
-      node.path("children").valueStream().skip(1).forEach(this::castSliceBound);
+      node.path("children").valueStream().skip(1).forEach(this::castPosition);
+    }
+    for (String bound : List.of("start", "end")) {
+      if (node.path(bound).asText().matches("EXPR_\\w+_(ROWS|GROUPS)")) {
+        castPosition(node.path(bound + "_expr"));
+      }
     }
     List<JsonNode> arguments = SyntaxTrees.listArguments(node);
-    if (arguments.isEmpty() || SyntaxTrees.isQualifiedCall(node)) {
+    if (arguments.isEmpty() || !node.path("schema").asText().matches("(?i)|main")) {
       return;
     }
     switch (SyntaxTrees.getFunctionName(node)) {
@@ -54,7 +82,10 @@ final class CallCorrections {
       case "approx_quantile" -> limitApproximation(node, arguments);
       case "date_diff", "datediff" -> correctDateDifference(node, arguments);
       case "date_trunc", "datetrunc" -> correctTruncation(node, arguments);
-      case "floor", "ceil", "ceiling", "trunc" -> scaleQuotient(arguments.getFirst());
+      case "floor", "ceil", "ceiling", "trunc" -> correctQuotient(arguments);
+      case "list_slice", "array_slice" -> arguments.stream().skip(1).forEach(this::castPosition);
+      case "list_resize", "array_resize" ->
+          arguments.stream().skip(1).limit(1).forEach(this::castPosition);
       case "fill" -> widenInterpolation(node, arguments.getFirst());
       case "histogram", "histogram_exact" -> checkBins(arguments);
       case "strptime", "try_strptime" -> separateFormats(node, arguments);
@@ -66,11 +97,14 @@ final class CallCorrections {
   /** DuckDB interpolates decimals as doubles, and truncates the result to their scale. */
   private void correctMedian(JsonNode call, JsonNode argument) {
     Operand operand = tree.getOperand(argument);
+    if (tree.hasMixedDecimals(argument)) {
+      operand.castOperand("DOUBLE");
+    }
     if (!CommonTypes.isDecimal(operand.getTypeName())) {
       return;
     }
     ColumnType type = SqlTypes.parseTypeName(operand.getTypeName());
-    if (type.scale() == CommonTypes.MAX_PRECISION) {
+    if (type.scale() + 1 >= CommonTypes.MAX_PRECISION) {
       operand.castOperand("DOUBLE");
       return;
     }
@@ -102,6 +136,8 @@ final class CallCorrections {
     String elementType = operand.getTypeName().replaceFirst("\\[\\d*]$", "");
     if (CommonTypes.isDecimal(elementType)) {
       operand.castOperand(elementType.equals(operand.getTypeName()) ? "DOUBLE" : "DOUBLE[]");
+    } else if (tree.hasMixedDecimals(expression)) {
+      operand.castOperand("DOUBLE");
     }
   }
 
@@ -145,12 +181,11 @@ final class CallCorrections {
     }
   }
 
-  /** Returns whether a call on a date part can depend on a change of the zone's offset. */
-  private boolean hasZonedPart(List<JsonNode> arguments, Pattern partPattern) {
-    String part = Objects.requireNonNullElse(tree.findUntypedText(arguments.getFirst()), "");
-    return partPattern.matcher(part).matches()
-        && !Execution.getCurrentExecution().isUtc()
-        && hasZonedOperand(arguments.subList(1, arguments.size()));
+  /** Returns whether a date part can match {@code partPattern}, outside UTC. */
+  private boolean canBeZonedPart(JsonNode part, Pattern partPattern) {
+    String text = tree.findUntypedText(part);
+    return !Execution.getCurrentExecution().isUtc()
+        && (text == null ? !hasClass(part, "CONSTANT") : partPattern.matcher(text).matches());
   }
 
   private boolean hasZonedOperand(List<JsonNode> expressions) {
@@ -160,55 +195,77 @@ final class CallCorrections {
   }
 
   private void correctTruncation(JsonNode call, List<JsonNode> arguments) {
-    if (arguments.size() == 2 && hasZonedPart(arguments, HOUR_PART)) {
+    boolean isReversed = call.at("/arguments/0/name").asText().equalsIgnoreCase("timestamp");
+    JsonNode part = isReversed ? arguments.getLast() : arguments.getFirst();
+    JsonNode value = isReversed ? arguments.getFirst() : arguments.getLast();
+    if (arguments.size() != 2 || !canBeZonedPart(part, HOUR_PART)) {
+      return;
+    }
+    boolean isLiteral = tree.findUntypedText(part) != null;
+    String typeName = tree.getOperand(value).getTypeName();
+    if (CommonTypes.isZoned(typeName)) {
       SyntaxTrees.replaceExpression(
-          call, trees.createExpression(HOUR_START, arguments.getLast(), arguments.getFirst()));
+          call, trees.createExpression(isLiteral ? HOUR_START : ANY_PART_START, part, value));
+    } else if (isLiteral && typeName.isEmpty() && StatementCorrections.expandsStar(value)) {
+      // The columns have several types.
+      SyntaxTrees.replaceExpression(call, trees.createExpression(ANY_TYPE_HOUR_START, part, value));
     }
   }
 
   /** DuckDB also counts a boundary too few from a day that starts at 01:00. */
   private void correctDateDifference(JsonNode call, List<JsonNode> arguments) {
-    boolean isHours = hasZonedPart(arguments, HOUR_PART);
-    if (arguments.size() != 3 || !(isHours || hasZonedPart(arguments, CALENDAR_PART))) {
+    JsonNode part = arguments.getFirst();
+    boolean canBeHour = canBeZonedPart(part, HOUR_PART);
+    if (arguments.size() != 3
+        || !(canBeHour || canBeZonedPart(part, CALENDAR_PART))
+        || !hasZonedOperand(arguments.subList(1, 3))) {
       return;
     }
     for (JsonNode operand : arguments.subList(1, 3)) {
       if (tree.findUntypedText(operand) != null) {
         wrapExpression(operand, "CAST($1 AS TIMESTAMPTZ)");
       }
-      SyntaxTrees.replaceExpression(
-          operand,
-          trees.createExpression(
-              isHours ? HOUR_START : "CAST($1 AS DATE)", operand, arguments.getFirst()));
     }
-    if (isHours) {
-      SyntaxTrees.replaceExpression(
-          call,
-          trees.createExpression(
-              "date_diff('minute', $2, $3) // 60", arguments.toArray(JsonNode[]::new)));
-    }
+    String literalTemplate = canBeHour ? HOUR_DIFFERENCE : CALENDAR_DIFFERENCE;
+    SyntaxTrees.replaceExpression(
+        call,
+        trees.createExpression(
+            tree.findUntypedText(part) == null ? ANY_PART_DIFFERENCE : literalTemplate,
+            arguments.toArray(JsonNode[]::new)));
   }
 
   private void wrapExpression(JsonNode expression, String template) {
     SyntaxTrees.replaceExpression(expression, trees.createExpression(template, expression));
   }
 
-  /** As doubles, 0.3 / 0.1 is below 3. A quotient of whole numbers is rounded only once. */
-  private void scaleQuotient(JsonNode quotient) {
-    if (!SyntaxTrees.getFunctionName(quotient).equals("/")) {
+  /** As doubles, 0.3 / 0.1 is below 3. {@link DoubleRounding} has the calls with a precision. */
+  private void correctQuotient(List<JsonNode> arguments) {
+    JsonNode quotient = arguments.getFirst();
+    if (arguments.size() != 1 || !SyntaxTrees.getFunctionName(quotient).equals("/")) {
       return;
     }
-    List<Operand> operands =
-        SyntaxTrees.listArguments(quotient).stream().map(tree::getOperand).toList();
+    List<JsonNode> expressions = SyntaxTrees.listArguments(quotient);
+    List<Operand> operands = expressions.stream().map(tree::getOperand).toList();
     List<String> typeNames = operands.stream().map(Operand::getTypeName).toList();
-    int scale = typeNames.stream().mapToInt(CommonTypes::getScale).max().orElse(0);
-    if (typeNames.stream().allMatch(CommonTypes::isExactNumber)
-        && scale > 0
-        && scale <= MAX_SCALED_DIGITS) {
-      // The product of the double is within a rounding error of the whole number.
-      operands.forEach(
-          operand -> operand.wrapOperand("round(CAST($1 AS DOUBLE) * 1e%d)".formatted(scale)));
+    if (operands.size() != 2
+        || !typeNames.stream().allMatch(CommonTypes::isExactNumber)
+        || typeNames.stream().allMatch(name -> CommonTypes.getScale(name) == 0)) {
+      return;
     }
+    for (Operand operand : operands) {
+      int scale = CommonTypes.getScale(operand.getTypeName());
+      operand.castOperand(
+          scale == 0 ? "HUGEINT" : CommonTypes.formatDecimalType(CommonTypes.MAX_PRECISION, scale));
+    }
+    SyntaxTrees.replaceExpression(
+        quotient,
+        trees.createExpression(
+            "%s($1, $2, %d)"
+                .formatted(
+                    DecimalQuotients.FUNCTION_NAME,
+                    CommonTypes.getScale(typeNames.getFirst())
+                        - CommonTypes.getScale(typeNames.getLast())),
+            expressions.toArray(JsonNode[]::new)));
   }
 
   /** DuckDB extrapolates in the type of the values, in which a difference can overflow. */
@@ -255,7 +312,7 @@ final class CallCorrections {
   }
 
   /** A position is rounded, as in PostgreSQL, so its cast must not count as an implicit one. */
-  private void castSliceBound(JsonNode bound) {
+  private void castPosition(JsonNode bound) {
     // An omitted bound is an empty list.
     if (!SyntaxTrees.getFunctionName(bound).equals("list_value")) {
       Operand operand = tree.getOperand(bound);

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,12 @@ final class CommonTypes {
 
   private final TypedTree tree;
 
+  /** The selections whose type is DOUBLE only because of a correction. */
+  private final Set<JsonNode> widenedFloats = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Whether the current node is such a selection. */
+  private boolean hasWidenedFloat;
+
   CommonTypes(TypedTree tree) {
     this.tree = tree;
   }
@@ -62,6 +70,7 @@ final class CommonTypes {
   boolean correctNode(JsonNode node) {
     String name = SyntaxTrees.isQualifiedCall(node) ? "" : SyntaxTrees.getFunctionName(node);
     List<JsonNode> arguments = listArguments(node);
+    hasWidenedFloat = false;
     if (hasClass(node, "COMPARISON")) {
       unifyExpressions(Stream.of(node.path("left"), node.path("right")), Use.COMPARISON);
     } else if (hasClass(node, "BETWEEN")) {
@@ -104,17 +113,46 @@ final class CommonTypes {
     } else {
       return false;
     }
+    if (hasWidenedFloat
+        && !name.matches("(list|array)_\\w+")
+        && !hasType(node, "ARRAY_CONSTRUCTOR")) {
+      widenedFloats.add(node);
+    }
     return true;
   }
 
   private List<Operand> unifyExpressions(Stream<JsonNode> expressions, Use use) {
-    List<Operand> operands =
+    List<JsonNode> nodes =
         expressions
             .filter(expression -> expression.isObject() && !hasClass(expression, "STAR"))
-            .map(tree::getOperand)
             .toList();
+    List<Operand> operands = nodes.stream().map(tree::getOperand).toList();
     unifyOperands(operands, use);
+    if (use == Use.COMPARISON) {
+      narrowWidenedFloats(nodes, operands);
+    } else if (use == Use.SELECTION) {
+      hasWidenedFloat =
+          operands.stream().anyMatch(operand -> operand.getTypeName().equals("FLOAT"))
+              && operands.stream().noneMatch(operand -> operand.getTypeName().equals("DOUBLE"))
+              && operands.stream().anyMatch(CommonTypes::isWideColumn);
+    }
     return operands;
+  }
+
+  /** Compares {@code coalesce(score, quantity)} with fractional constants as a FLOAT. */
+  private void narrowWidenedFloats(List<JsonNode> nodes, List<Operand> operands) {
+    boolean hasFraction =
+        operands.stream()
+            .anyMatch(operand -> isDecimalConstant(operand) && getScale(operand.getTypeName()) > 0);
+    long columnCount =
+        operands.stream()
+            .filter(operand -> !operand.isConstant() && !isDecimalConstant(operand))
+            .count();
+    for (int index = 0; index < nodes.size() && hasFraction && columnCount == 1; index++) {
+      if (widenedFloats.contains(nodes.get(index))) {
+        operands.get(index).castOperand("FLOAT");
+      }
+    }
   }
 
   /** DuckDB would compare a field of a row with a string literal as text. */
@@ -262,14 +300,38 @@ final class CommonTypes {
             .forEach(name -> castOperands(operands, name, "TIMESTAMPTZ"));
       }
     }
-    if (operands.stream()
-        .anyMatch(operand ->
-            !operand.isConstant() && WIDE_NUMBER.matcher(operand.getTypeName()).matches())) {
-      castOperands(operands, "FLOAT", "DOUBLE");
+    if (typeNames.contains("FLOAT")) {
+      widenFloats(operands, use);
     }
     if (use != Use.COMPARISON && use != Use.SEARCH) {
       operands.forEach(operand -> castString(operand, typeNames, use));
     }
+  }
+
+  /** A FLOAT must not round a column, but a constant that it is compared with is a FLOAT. */
+  private static void widenFloats(List<Operand> operands, Use use) {
+    Operand first = operands.getFirst();
+    // In 0.7 BETWEEN price AND score, only FLOAT gives the constant one value for both columns.
+    if (operands.stream().noneMatch(CommonTypes::isWideColumn)
+        || (use == Use.COMPARISON && isDecimalConstant(first))) {
+      return;
+    }
+    if (use == Use.COMPARISON && first.getTypeName().equals("FLOAT")) {
+      operands.stream()
+          .filter(operand -> isDecimalConstant(operand) || operand.findUntypedText() != null)
+          .forEach(operand -> operand.castOperand("FLOAT"));
+    }
+    castOperands(operands, "FLOAT", "DOUBLE");
+  }
+
+  private static boolean isDecimalConstant(Operand operand) {
+    return isDecimal(operand.getTypeName()) && !operand.hasTableInput();
+  }
+
+  private static boolean isWideColumn(Operand operand) {
+    return !operand.isConstant()
+        && !isDecimalConstant(operand)
+        && WIDE_NUMBER.matcher(operand.getTypeName()).matches();
   }
 
   private static void castOperands(List<Operand> operands, String sourceType, String targetType) {
@@ -356,7 +418,7 @@ final class CommonTypes {
     return isDecimal(typeName) || SqlTypes.isInteger(typeName);
   }
 
-  private static boolean isNumber(String typeName) {
+  static boolean isNumber(String typeName) {
     return isExactNumber(typeName) || typeName.equals("FLOAT") || typeName.equals("DOUBLE");
   }
 

@@ -68,6 +68,7 @@ final class Database {
       DecimalText.registerFunction(session.getConnection());
       ZonedSeriesGuard.registerFunction(session.getConnection());
       ZonedHours.registerFunction(session.getConnection());
+      DecimalQuotients.registerFunction(session.getConnection());
       TypeProbe.registerFunction(session.getConnection());
       ZonedIntervalOperators.registerOperators(session.getConnection());
       OptimizerSettings.restrictRules(session);

@@ -205,13 +205,14 @@ final class Execution {
         return rewrite;
       }
     }
-    ComparedStrings.Rewrite rewrite =
-        ComparedStrings.addCasts(
-            opened, StatementCorrections.correctStatement(opened, statement, values), values);
+    String corrected = StatementCorrections.correctStatement(opened, statement, values);
+    ComparedStrings.Rewrite rewrite = ComparedStrings.addCasts(opened, corrected, values);
     if (!isSchemaOnly()) {
       PlanGuard.inspectPlan(opened, rewrite.statement(), values).admitPlan();
     }
-    return rewrite;
+    return !corrected.equals(statement) && StatementCorrections.canRenameColumns(statement)
+        ? new ComparedStrings.Rewrite(rewrite.statement(), statement)
+        : rewrite;
   }
 
   /** Returns {@code schema} unchanged unless {@code columns} describes each of its fields. */

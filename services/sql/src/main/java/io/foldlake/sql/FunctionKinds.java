@@ -51,7 +51,9 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
             .add(row.getFirst());
       }
       kinds.pureScalars.addAll(GENERIC_SCALARS);
-      kinds.pureScalars.addAll(List.of(DecimalText.FUNCTION_NAME, ZonedHours.FUNCTION_NAME));
+      kinds.pureScalars.addAll(
+          List.of(
+              DecimalText.FUNCTION_NAME, DecimalQuotients.FUNCTION_NAME, ZonedHours.FUNCTION_NAME));
       loaded = kinds;
     }
     return kinds;

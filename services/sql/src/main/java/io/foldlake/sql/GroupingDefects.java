@@ -105,13 +105,21 @@ final class GroupingDefects {
 
   /** Throws INVALID_ARGUMENT if a node of a {@link BoundPlan} still has two such groups. */
   static void checkGroups(JsonNode node) {
-    JsonNode groups = node.path("groups");
+    List<JsonNode> groups =
+        node.path("groups").valueStream().filter(group -> !isConstantGroup(group)).toList();
     if (node.path("grouping_sets").size() > 1
-        && groups.valueStream().map(BoundPlan::getDigest).distinct().count() < groups.size()) {
+        && groups.stream().map(BoundPlan::getDigest).distinct().count() < groups.size()) {
       throw DefectGuard.createError(
           "two spellings of one column in GROUPING SETS, ROLLUP or CUBE",
           "use only its position, its alias or its expression");
     }
+  }
+
+  /** Two select items with the same constant are two columns. */
+  private static boolean isConstantGroup(JsonNode group) {
+    return BoundPlan.isCast(group)
+        ? isConstantGroup(group.at("/children/0"))
+        : BoundPlan.isConstant(group);
   }
 
   private static boolean isAliasOf(JsonNode term, JsonNode item) {

@@ -13,6 +13,9 @@ interface Operand {
   /** Returns whether the operand refers to no column. */
   boolean isConstant();
 
+  /** Returns false for a constant, or a column of a subquery or CTE that reads no table. */
+  boolean hasTableInput();
+
   /** Replaces the operand with an expression that has it as {@code $1}. */
   void wrapOperand(String template);
 

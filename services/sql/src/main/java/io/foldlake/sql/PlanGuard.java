@@ -64,7 +64,7 @@ final class PlanGuard {
       // A plan does not tell which casts are explicit.
       BoundPlan.visitObjects(
           session,
-          PlanProbes.hideExplicitCasts(probe),
+          PlanProbes.hideExplicitCasts(session, probe),
           node -> {
             ImplicitCasts.refuseStringCast(node);
             ImplicitCasts.refuseUnlistedCast(node);

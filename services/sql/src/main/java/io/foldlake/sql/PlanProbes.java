@@ -2,12 +2,16 @@ package io.foldlake.sql;
 
 import static io.foldlake.sql.ConstantLists.getWord;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +25,8 @@ final class PlanProbes {
   /** What a pair of parentheses encloses. */
   private enum Scope {
     CAST,
+    /** The parser turns {@code date(x)} into a cast. */
+    DATE_CALL,
     TABLE_ARGUMENTS,
     OTHER
   }
@@ -64,7 +70,8 @@ final class PlanProbes {
    * direct cast only where that is implicit. The casts of string literals and in the arguments of
    * Foldlake's table functions stay, since binding can evaluate them.
    */
-  static String hideExplicitCasts(List<String> tokens) {
+  static String hideExplicitCasts(Session session, List<String> tokens) {
+    Set<Integer> dateCallIndexes = findDateCalls(session, tokens);
     var text = new StringBuilder();
     Deque<Scope> scopes = new ArrayDeque<>();
     for (int index = 0; index < tokens.size(); index++) {
@@ -74,10 +81,12 @@ final class PlanProbes {
         scopes.push(
             scopes.peek() == Scope.TABLE_ARGUMENTS
                 ? Scope.TABLE_ARGUMENTS
-                : classifyScope(tokens, index));
-        text.append(scopes.peek() == Scope.CAST ? "CAST(" : "");
+                : dateCallIndexes.contains(index) ? Scope.DATE_CALL : classifyScope(tokens, index));
+        text.append(scopes.peek() == Scope.CAST || scopes.peek() == Scope.DATE_CALL ? "CAST(" : "");
       } else if (word.equals(")")) {
-        scopes.poll();
+        if (scopes.poll() == Scope.DATE_CALL) {
+          text.insert(text.length() - tokens.get(index).length(), " AS VARIANT)");
+        }
       } else if (word.equals("as") && scopes.peek() == Scope.CAST) {
         text.append(" VARIANT) AS ");
       } else if (word.equals("::")
@@ -89,6 +98,41 @@ final class PlanProbes {
       }
     }
     return text.toString();
+  }
+
+  /** Returns the indexes of the opening parentheses of {@code date(x)}, but not of an alias. */
+  private static Set<Integer> findDateCalls(Session session, List<String> tokens) {
+    NavigableMap<Integer, Integer> indexesByOffset = new TreeMap<>();
+    List<Integer> openingIndexes = new ArrayList<>();
+    int offset = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      indexesByOffset.put(offset, index);
+      offset += tokens.get(index).getBytes(StandardCharsets.UTF_8).length;
+      if (getWord(tokens, index).equals("(")
+          && getWord(tokens, index - 1).matches("date|\"date\"")
+          && !(getWord(tokens, index + 1).startsWith("'")
+              && getWord(tokens, index + 2).equals(")"))) {
+        openingIndexes.add(index);
+      }
+    }
+    if (openingIndexes.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> expressionIndexes = new HashSet<>();
+    SyntaxTrees.visitObjects(
+        StatementGuard.parseQueries(session, String.join("", tokens)),
+        node -> {
+          if (node.has("class")) {
+            expressionIndexes.add(
+                indexesByOffset
+                    .floorEntry(Math.max(0, TokenSpan.locateNode(node).offset()))
+                    .getValue());
+          }
+        });
+    return openingIndexes.stream()
+        .filter(index ->
+            !getWord(tokens, index + 2).matches("[,)]") || expressionIndexes.contains(index + 1))
+        .collect(Collectors.toSet());
   }
 
   private static Scope classifyScope(List<String> tokens, int openingIndex) {

@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import static io.foldlake.sql.SyntaxTrees.hasClass;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.sql.TypeProbe.BoundType;
 import io.foldlake.sql.TypedTree.Marking;
@@ -35,6 +36,10 @@ final class StatementCorrections {
   private static final Pattern ZONED_CANDIDATE =
       Pattern.compile("(?i)\\b(?:date_?trunc|any|all|some|in\\s*+\\(\\s*+(?:select|from|with))\\b");
 
+  /** A subquery makes duplicate names unique, and the name of an item with a star is not known. */
+  private static final Pattern RENAMING_CONSTRUCT =
+      Pattern.compile("(?i)\\b(?:union|intersect|except|columns|unpack)\\b");
+
   /** A correction can change the type of an enclosing expression, whose own then changes. */
   private static final int MAX_PROBE_COUNT = 12;
 
@@ -63,6 +68,11 @@ final class StatementCorrections {
         || parameters.stream().map(QueryParameter::text).anyMatch(DecimalText::hasExponent);
   }
 
+  /** Returns whether a correction of {@code statement} can change a name of its result. */
+  static boolean canRenameColumns(String statement) {
+    return RENAMING_CONSTRUCT.matcher(statement).find();
+  }
+
   /** Takes an admitted statement. Throws INVALID_ARGUMENT. */
   static String correctStatement(
       Session session, String statement, List<QueryParameter> parameters) {
@@ -86,6 +96,7 @@ final class StatementCorrections {
     JsonNode expanded = markItems(original.deepCopy());
     rows.expandComparisons(expanded, false);
     SyntaxTrees.visitObjects(expanded, GroupingDefects::mergeEqualTerms);
+    SyntaxTrees.visitObjects(expanded, this::unchainMedian);
     JsonNode corrected = correctTypes(expanded, original);
     if (corrected.equals(original)) {
       return null;
@@ -97,6 +108,18 @@ final class StatementCorrections {
       return null;
     }
     return query.expandLists(session, text, true);
+  }
+
+  /** Replaces {@code price.median()} with {@code median(price)}. */
+  private void unchainMedian(ObjectNode call) {
+    if (SyntaxTrees.getFunctionName(call).equals("median")
+        && SyntaxTrees.isQualifiedCall(call)
+        && call.path("arguments").isEmpty()) {
+      ArrayNode path = call.withArray("/qualified_name/path");
+      path.remove(path.size() - 1);
+      JsonNode column = trees.createColumnReference("").set("column_names", path);
+      SyntaxTrees.replaceExpression(call, SyntaxTrees.createCall(call, "median", List.of(column)));
+    }
   }
 
   private JsonNode correctTypes(JsonNode tree, JsonNode original) {
@@ -173,7 +196,7 @@ final class StatementCorrections {
     return tree;
   }
 
-  private static boolean expandsStar(JsonNode node) {
+  static boolean expandsStar(JsonNode node) {
     return hasClass(node, "STAR")
         || (!node.has("select_list")
             && node.valueStream().anyMatch(StatementCorrections::expandsStar));

@@ -52,7 +52,8 @@ final class SyntaxTrees {
 
   /**
    * Removes, in place, what printing changes without an effect: the subquery around a VALUES list,
-   * the operator form of a call such as LIKE with ESCAPE, and the alias of a named argument.
+   * the operator form of a call such as LIKE with ESCAPE, RESPECT NULLS, and the alias of a named
+   * argument.
    */
   private JsonNode normalizeTree(JsonNode tree) {
     visitObjects(
@@ -61,6 +62,7 @@ final class SyntaxTrees {
           if (getFunctionName(node).matches("\\w+")) {
             node.remove("is_operator");
           }
+          node.remove("has_ignore_nulls");
           for (JsonNode argument : node.path("arguments")) {
             if (!argument.path("name").asText().isEmpty()) {
               argument.withObjectProperty("expression").remove("alias");

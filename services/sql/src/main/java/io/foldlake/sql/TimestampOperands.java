@@ -87,7 +87,7 @@ final class TimestampOperands implements PlanColumns.Analysis<TimestampOperands.
     var operands = new TimestampOperands();
     BoundPlan.visitObjects(
         session,
-        PlanProbes.hideExplicitCasts(PlanProbes.createProbe(session, query, List.of())),
+        PlanProbes.hideExplicitCasts(session, PlanProbes.createProbe(session, query, List.of())),
         operands::inspectNode);
     operands.plans.forEach(plan -> PlanColumns.analyzePlan(plan, operands));
     for (Sources output : operands.droppedColumns) {

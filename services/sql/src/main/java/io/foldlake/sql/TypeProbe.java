@@ -13,9 +13,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Finds the types of expressions in a statement. {@code __record_type(expression, id)} returns its
@@ -31,9 +33,15 @@ final class TypeProbe {
 
   record Field(String name, String typeName) {}
 
-  /** Only a struct has {@code fields}. */
-  record BoundType(String name, List<Field> fields) {
-    static final BoundType UNKNOWN = new BoundType("", List.of());
+  /** Only a struct has {@code fields}. Several {@code names} leave {@code name} empty. */
+  record BoundType(String name, List<Field> fields, Set<String> names) {
+    static final BoundType UNKNOWN = new BoundType("", List.of(), Set.of());
+
+    private BoundType mergeType(BoundType other) {
+      Set<String> mergedNames = new HashSet<>(names);
+      mergedNames.addAll(other.names);
+      return equals(other) ? this : new BoundType("", List.of(), mergedNames);
+    }
   }
 
   private TypeProbe() {}
@@ -58,10 +66,7 @@ final class TypeProbe {
         DuckDb.createGuardedCallback(4, arguments -> recordType(arguments[0], arguments[1])));
   }
 
-  /**
-   * Binds {@code query}, and returns the types by id, or nothing if it is invalid. An id with
-   * several types has {@link BoundType#UNKNOWN}.
-   */
+  /** Binds {@code query}, and returns the types by id, or nothing if it is invalid. */
   static Optional<Map<Integer, BoundType>> findTypes(
       Session session, String query, List<QueryParameter> parameters) {
     Map<Integer, BoundType> types = new HashMap<>();
@@ -89,8 +94,8 @@ final class TypeProbe {
           .orElseThrow(() -> new IllegalArgumentException(FUNCTION_NAME + " is internal"))
           .merge(
               (int) getLong("value_get_bigint", id.address()),
-              new BoundType(name, isStruct ? listFields(type.address()) : List.of()),
-              (first, second) -> first.equals(second) ? first : BoundType.UNKNOWN);
+              new BoundType(name, isStruct ? listFields(type.address()) : List.of(), Set.of(name)),
+              BoundType::mergeType);
     }
   }
 

@@ -11,9 +11,11 @@ import io.foldlake.sql.TypeProbe.BoundType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class TypedTree {
   enum Marking {
     EXACT_NAMES,
     /** GROUP BY matches a column with and without its table name, so both need one id. */
+    UNQUALIFIED_GROUPS,
+    /** As above, for all columns, since ORDER BY also matches them with select items. */
     UNQUALIFIED_NAMES,
     /** The ORDER BY of a set operation can refer to the source of an operand's column. */
     NO_SUBQUERY_COLUMNS
@@ -40,6 +44,9 @@ final class TypedTree {
 
   /** Equal expressions of one SELECT have one id, since DuckDB matches them with each other. */
   private final IdentityHashMap<JsonNode, Integer> idsByNode = new IdentityHashMap<>();
+
+  private final Set<String> groupedNames = new HashSet<>();
+  private final Set<String> constantNames = new HashSet<>();
 
   private boolean hasProbeCall;
 
@@ -56,7 +63,65 @@ final class TypedTree {
     this.isProbe = isProbe;
     this.types = types;
     this.parametersByName = parametersByName;
+    SyntaxTrees.visitObjects(root, this::collectNames);
     assignIds(root, 0, new HashMap<>());
+    qualifyIds(root, 0, new HashMap<>());
+  }
+
+  private void collectNames(JsonNode node) {
+    SyntaxTrees.visitObjects(
+        node.path("group_expressions"),
+        term -> groupedNames.addAll(SchemaNames.foldPath(term.path("column_names"))));
+    List<String> names = new ArrayList<>(SchemaNames.foldPath(node.path("column_name_alias")));
+    names.addAll(SchemaNames.foldPath(node.path("aliases")));
+    node.path("select_list")
+        .forEach(item -> names.add(SyntaxTrees.foldCase(item.path("alias").asText())));
+    for (int index = 0; index < node.at("/values/0").size(); index++) {
+      names.add("col" + index);
+    }
+    if (!names.isEmpty() && !readsTable(node)) {
+      constantNames.addAll(names);
+    }
+  }
+
+  private static boolean readsTable(JsonNode query) {
+    return containsNode(
+        query,
+        node ->
+            hasType(node, "BASE_TABLE")
+                || (hasType(node, "TABLE_FUNCTION")
+                    && !SyntaxTrees.getFunctionName(node.path("function")).equals("unnest")));
+  }
+
+  private boolean refersToTableColumn(JsonNode expression) {
+    return containsNode(
+        expression,
+        node -> hasClass(node, "COLUMN_REF") && !constantNames.contains(getColumnName(node)));
+  }
+
+  private static String getColumnName(JsonNode reference) {
+    return SchemaNames.foldPath(reference.path("column_names")).getLast();
+  }
+
+  /**
+   * Makes each id depend on the enclosing expression too. A name can be a column in one expression
+   * and an alias of another type in the next.
+   */
+  private void qualifyIds(JsonNode node, int parentId, Map<List<Integer>, Integer> idsByKey) {
+    int id = idsByNode.getOrDefault(node, 0);
+    if (node.isObject()) {
+      idsByNode.put(
+          node, idsByKey.computeIfAbsent(List.of(parentId, id), _ -> idsByKey.size() + 1));
+    }
+    int enclosingId = node.has("class") ? id : node.has("modifiers") ? 0 : parentId;
+    node.forEach(child -> qualifyIds(child, enclosingId, idsByKey));
+  }
+
+  /** The ORDER BY of a set operation is matched with the items of its first SELECT. */
+  private static int findModifierScope(JsonNode query, int scope, Map<Object, Integer> idsByKey) {
+    return hasType(query, "SET_OPERATION_NODE")
+        ? findModifierScope(query.at("/children/0"), scope, idsByKey)
+        : idsByKey.computeIfAbsent(List.of(scope, query), _ -> idsByKey.size() + 1);
   }
 
   private int assignIds(JsonNode node, int outerScope, Map<Object, Integer> idsByKey) {
@@ -66,14 +131,20 @@ final class TypedTree {
             ? idsByKey.computeIfAbsent(List.of(outerScope, node), nextId)
             : outerScope;
     List<Object> key = new ArrayList<>(List.of(scope));
-    if (hasClass(node, "COLUMN_REF") && marking != Marking.EXACT_NAMES) {
-      key.add(SchemaNames.foldPath(node.path("column_names")).getLast());
+    if (hasClass(node, "COLUMN_REF")
+        && marking != Marking.EXACT_NAMES
+        && (marking != Marking.UNQUALIFIED_GROUPS || groupedNames.contains(getColumnName(node)))) {
+      key.add(getColumnName(node));
     } else if (node.isValueNode()) {
       key.add(SyntaxTrees.foldCase(node.asText()));
     } else {
       JsonNode alias = node.has("class") ? node.get("alias") : null;
       int aliasIndex = node.propertyStream().map(Map.Entry::getKey).toList().indexOf("alias");
-      node.forEach(child -> key.add(assignIds(child, scope, idsByKey)));
+      JsonNode modifiers = hasType(node, "SET_OPERATION_NODE") ? node.get("modifiers") : null;
+      for (JsonNode child : node) {
+        int childScope = child.equals(modifiers) ? findModifierScope(node, scope, idsByKey) : scope;
+        key.add(assignIds(child, childScope, idsByKey));
+      }
       if (alias != null) {
         key.remove(aliasIndex + 1);
       }
@@ -101,6 +172,14 @@ final class TypedTree {
     return types.getOrDefault(idsByNode.getOrDefault(node, -1), BoundType.UNKNOWN);
   }
 
+  /** Returns whether an operand stands for numbers of several types, of which one is a decimal. */
+  boolean hasMixedDecimals(JsonNode expression) {
+    Set<String> names = findType(expression).names();
+    return names.size() > 1
+        && names.stream().allMatch(CommonTypes::isNumber)
+        && names.stream().anyMatch(CommonTypes::isDecimal);
+  }
+
   private JsonNode createProbeCall(JsonNode expression, JsonNode identifiedNode) {
     hasProbeCall = true;
     return trees.createExpression(
@@ -112,9 +191,10 @@ final class TypedTree {
   /** Returns the operand for an expression of the original tree, which must be asked for once. */
   Operand getOperand(JsonNode expression) {
     boolean isConstant = !containsNode(expression, node -> hasClass(node, "COLUMN_REF"));
+    boolean hasTableInput = refersToTableColumn(expression);
     String text = findUntypedText(expression);
     String typeName = text != null ? "" : findTypeName(expression);
-    return new ExpressionOperand(trees, expression, typeName, text, isConstant);
+    return new ExpressionOperand(trees, expression, typeName, text, isConstant, hasTableInput);
   }
 
   private String findTypeName(JsonNode expression) {
@@ -167,7 +247,9 @@ final class TypedTree {
     List<Column> columns = new ArrayList<>();
     for (TypeProbe.Field field : fields) {
       String text = hasItemPerColumn ? findUntypedText(items.path(columns.size())) : null;
-      columns.add(new Column(query, columns, field, text));
+      boolean hasTableInput =
+          hasItemPerColumn ? refersToTableColumn(items.path(columns.size())) : readsTable(query);
+      columns.add(new Column(query, columns, field, text, hasTableInput));
     }
     if (isProbe && marking != Marking.NO_SUBQUERY_COLUMNS) {
       JsonNode call = createProbeCall(trees.createColumnReference("__row"), query);
@@ -186,7 +268,8 @@ final class TypedTree {
       JsonNode expression,
       String getTypeName,
       @Nullable String findUntypedText,
-      boolean isConstant)
+      boolean isConstant,
+      boolean hasTableInput)
       implements Operand {
     @Override
     public void wrapOperand(String template) {
@@ -200,17 +283,20 @@ final class TypedTree {
     private final List<Column> siblings;
     private final TypeProbe.Field field;
     private final @Nullable String literalText;
+    private final boolean hasTableInput;
     private @Nullable JsonNode outerItem;
 
     private Column(
         JsonNode query,
         List<Column> siblings,
         TypeProbe.Field field,
-        @Nullable String literalText) {
+        @Nullable String literalText,
+        boolean hasTableInput) {
       this.query = query;
       this.siblings = siblings;
       this.field = field;
       this.literalText = literalText;
+      this.hasTableInput = hasTableInput;
     }
 
     String getName() {
@@ -230,6 +316,11 @@ final class TypedTree {
     @Override
     public boolean isConstant() {
       return literalText != null;
+    }
+
+    @Override
+    public boolean hasTableInput() {
+      return hasTableInput;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.NativeBuffer.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import io.foldlake.sql.ScalarFunctions.Batch;
 import io.foldlake.sql.ScalarFunctions.Parameter;
 import java.util.Arrays;
@@ -11,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * offset. DuckDB truncates both occurrences of a repeated hour to the later one.
  */
 final class ZonedHours {
-  /** Its second argument keeps the date part in the statement, since that can be a parameter. */
+  /** Where its second argument is false, it returns the instant. */
   static final String FUNCTION_NAME = "__truncate_hour";
 
   private static final long MICROS_PER_HOUR = TimeUnit.HOURS.toMicros(1);
@@ -29,10 +32,10 @@ final class ZonedHours {
     ScalarFunctions.registerFunction(
         connection,
         FUNCTION_NAME,
-        List.of(new Parameter("instant", typeName), new Parameter("part", "VARCHAR")),
+        List.of(new Parameter("instant", typeName), new Parameter("is_hour", "BOOLEAN")),
         "TIMESTAMPTZ",
         ScalarFunctions.configureExecution(arguments ->
-            truncateBatch(Batch.openBatch(arguments[0], 1), arguments[1], unitsPerMicro)));
+            truncateBatch(Batch.openBatch(arguments[0], 2), arguments[1], unitsPerMicro)));
   }
 
   private static void truncateBatch(Batch batch, long context, long unitsPerMicro) {
@@ -47,10 +50,11 @@ final class ZonedHours {
     long[] localTimes =
         ScalarFunctions.castValues(
             DuckDb.getLong("context_get_factory", context), instants, "TIMESTAMPTZ", "TIMESTAMP");
+    long hourFlags = DuckDb.getLong("vector_get_data_mutable", batch.arguments()[1]);
     Arrays.setAll(
         instants,
         row ->
-            Math.abs(instants[row]) == INFINITY
+            Math.abs(instants[row]) == INFINITY || MEMORY.get(JAVA_BYTE, hourFlags + row) == 0
                 ? instants[row]
                 : instants[row] - Math.floorMod(localTimes[row], MICROS_PER_HOUR));
     ScalarFunctions.writeLongs(batch.result(), instants);

@@ -62,9 +62,9 @@ class DateTruncMacrosTest {
       SELECT id, range FROM t, range(date_trunc('hour', due), due + 1, INTERVAL 12 HOUR)
       FROM range(date_trunc('hour', TIMESTAMP '2026-01-01 22:10'), DATE '2026-01-02', INTERVAL 1 HOUR)
       SELECT t.id, other.id FROM t FULL JOIN t other ON date_trunc('hour', t.timestamp) = date_trunc('hour', other.timestamp)
-      SELECT date_trunc('minute', COLUMNS('due|timestamp')) FROM t
-      SELECT date_trunc('minute', greatest(*COLUMNS('due|timestamp'))) FROM t
-      SELECT id FROM t WHERE date_trunc('minute', COLUMNS('due')) = '2026-01-02'
+      SELECT date_trunc('hour', COLUMNS('due|timestamp')) FROM t
+      SELECT date_trunc('hour', greatest(*COLUMNS('due|timestamp'))) AS latest FROM t
+      SELECT id FROM t WHERE date_trunc('hour', COLUMNS('due')) = '2026-01-02'
       SELECT date_trunc('hour', current_timestamp) > '2000-01-01', date_trunc('hour', current_date) > '2000-01-01'
       SELECT count(*) FROM t WHERE date_trunc('hour', localtimestamp) > '2000-01-01' HAVING date_trunc('hour', current_date) > '2000-01-01'
       SELECT date_trunc('hour', due) FROM t FULL JOIN t other USING (due) GROUP BY 1

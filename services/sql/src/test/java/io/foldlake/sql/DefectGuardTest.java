@@ -206,7 +206,7 @@ class DefectGuardTest {
         "SELECT histogram(range::DOUBLE, [5::DOUBLE, 'NaN', 15]) FROM range(20)",
         "SELECT sum(range::BIGNUM) OVER (ORDER BY range) FROM range(2)",
         "SELECT range::UHUGEINT + 1 > 5 FROM range(2)",
-        "SELECT median(COLUMNS(*)) FROM (VALUES (1.5, 2), (2.6, 3))",
+        "SELECT median(COLUMNS(*)) FROM (VALUES (1.5, 'a'), (2.6, 'b'))",
         "FROM range(2) t(a) JOIN BY (TYPE MARK) range(2) u(b) ON a <> b",
         "WITH RECURSIVE o(i) AS (SELECT 1 UNION ALL SELECT i + (WITH RECURSIVE r(m) AS (SELECT 1 UNION ALL"
             + " SELECT m + (SELECT count(*) FROM recurring.r)::INT FROM r WHERE m < 3) SELECT max(m) FROM r)"

@@ -8,6 +8,7 @@ import io.foldlake.runtime.SystemScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.arrow.vector.types.pojo.Field;
 
 /** An engine without tables, whose query has two threads and the memory of a node with 2 GiB. */
 final class TestEngine implements AutoCloseable {
@@ -64,6 +65,12 @@ final class TestEngine implements AutoCloseable {
     var sink = new CollectingSink();
     Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(parameters), sink));
     return sink.rows;
+  }
+
+  List<String> readColumnNames(String sql) {
+    var sink = new CollectingSink();
+    Futures.join(engine.executeQuery(null, QueryCaller.ROOT, sql, List.of(), sink));
+    return sink.schema.join().getFields().stream().map(Field::getName).toList();
   }
 
   void assertRefused(String sql, String expectedMessage, QueryParameter... parameters) {
