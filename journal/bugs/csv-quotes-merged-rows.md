@@ -18,3 +18,19 @@ An export with a value of several lines now has the mark in its header, so that 
 **Cost.** At most one more pass, for a file with a doubtful field. An export with a value of several lines is copied once, to mark it.
 
 **Tests.** `TextParsingTest.refusesQuotesThatCanBeText` and `readsTheQuotesOfSpreadsheetsAndCsvWriters`; `ImportValuesTest.readsQuotesAsTheOptionStates`.
+
+## One irregular line disabled the check
+
+Independent testing of the fix got 110 rows of 1,000 again: with commas and one key `990X` anywhere in the file, or with tabs and one extra tab among the merged lines.
+The pass without quoting gave up at the first line that did not fit.
+
+- A key that is no integer now counts as a continuation only if a pass with quoting finds nothing but integer keys. That pass is made only if such a key occurs, and ends at the first other key.
+- A quoted value is refused if most of its inner lines, and at least two, have the header's fields, whatever the rest of the file has. With commas or semicolons they need an integer key, since a letter often has one comma in each line.
+
+**Cost.** A file with an unquoted header and a value that is itself such a table needs `--quote double`.
+
+**Tests.** `refusesQuotesAroundRowsDespiteAnIrregularLine` and `readsQuotedProseWhoseLinesHaveOneComma`.
+
+**Open.** If a line of the file has other fields than the header, a stray quote still merges rows when it encloses fewer than two whole lines, or when the file has commas or semicolons and text keys.
+Such a value equals quoted prose. The expected failure is `refusesQuotesAroundRowsWithTextKeysAndAnExtraComma`.
+With tabs, `"Hello, Dolly!"` still loses its quotes, because spreadsheets write exactly that for a value with a comma. The docs now say so.

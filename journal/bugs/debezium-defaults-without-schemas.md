@@ -15,3 +15,16 @@ The earlier entry rejected this for that reason.
 
 **Tests.** `ImportValuesTest.refusesAChangedNumberWithoutASchemaUnlessTheModeOrIdentityDecides`, and two more cases of `refusesADefaultWithoutASchemaUnlessTheIdentityIsFull`.
 A null that replaces the string `12.5` was required to pass, and is now required to be refused.
+
+## The fix refused a replay under the full identity
+
+Independent testing replayed a key change with a double column whose old key had been used again. The before-image differed from the later row, so it looked like a default.
+A replayed plain delete also left its column in the stored mask, which refused later inserts.
+
+Ignoring the values of a repeated delete, as proposed, is not safe: a late key change without the full identity has the same events. Such a difference is now provisional.
+`UnmatchedHalves` refuses it unless the replay returns every row to its value, and then removes it from the mask. Both messages about key changes name `--decimal-mode`.
+
+**Cost.** A late key change of this kind is refused after its rows are committed, so the old key no longer keeps the value. The replay still needs `--decimal-mode` under `--reapply-events`,
+behind a snapshot, or after late events, and one that is split over two imports leaves the mask set. Those cases follow from the code, and were not run.
+
+**Tests.** `DebeziumRedeliveryTest.acceptsAReplayOfAKeyChangeWithADoubleUnderTheFullIdentity` and `refusesALateKeyChangeWhoseDoubleCanBeADefault`.

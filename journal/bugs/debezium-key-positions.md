@@ -10,6 +10,10 @@
 
 The tests are in `DebeziumRedeliveryTest`. The fix costs one number in the position.
 
+Independent testing found that the fix took a late event under `--reapply-events` for a failover. A new event of that second then counted as repeated, and every later import exited with 1.
+The position now also has the greatest offset that was lowered, and an event above both offsets is new. Only 28 characters of it are stored, to stay within 1 KiB; an equal prefix counts as possibly repeated.
+The test is `acceptsANewEventInTheSecondOfAReappliedLateEvent`.
+
 ## The attempt
 
 The commit "Try a side table of key positions" stores each key's last time and offset in a second table, drops earlier events, and removes the check at the end of the input.

@@ -25,3 +25,15 @@ must be imported again. A restore while the import runs is not detected: its key
 
 **Tests.** `DebeziumSnapshotTest`. Its cases `first_row` and `last_row` required the deletion after a single row, and became `deletesNothingAfterOnlyTheFirstOrLastRow`.
 `appliesTheTransactionAfterARepeatedSnapshot` relied on it too, and its source has a second row now.
+
+## Found by independent testing of the fix
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| With `--source-table part0,part1`, the rows of one table deleted those of the other: 900 of 1,000, with exit code 0. 0.2.0 has it too | Any listed table's first and last rows counted as the snapshot's | The position has the tables whose first and last rows have arrived, and all are needed | `deletesKeysOnlyAfterEveryListedSourceTable` |
+| A MySQL snapshot of one row kept deleted keys without an error, if a change followed in the same second. The fix caused this | Such a change can be a replay, which discarded the unfinished snapshot | The snapshot is kept as one without a first row. A repeated snapshot replaces it, and an event of a later second refuses its missing keys | `refusesASnapshotOfOneRowDespiteAChangeInItsSecond` |
+
+Refusing `delete` with a list was rejected, since a partitioned table would have had no way to delete keys.
+
+**Cost.** A list with a table of fewer than two rows, or with over 64 tables, deletes nothing, and is refused if a key is missing. An input that ends after a snapshot of one row exits with 0 and a note; the refusal comes with the next event.
+If the table is edited before that event, it is refused even if no key is missing.

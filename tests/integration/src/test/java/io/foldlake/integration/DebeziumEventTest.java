@@ -51,6 +51,14 @@ abstract class DebeziumEventTest extends RunningClusterTest {
     return client.createTable(name, new Schema(fields), List.of("id"));
   }
 
+  /** The row's revision is {@code offset}. */
+  static String formatMySqlEvent(char operation, int id, long timeMillis, int offset) {
+    return ("{'op':'%c','source':{'connector':'mysql','snapshot':'false','file':'binlog.000001',"
+            + "'pos':%d,'ts_ms':%d},'after':{'id':%d,'revision':%2$d}}")
+        .formatted(operation, offset, timeMillis, id)
+        .replace('\'', '"');
+  }
+
   Path writeEvents(List<String> events) throws IOException {
     return Files.write(Files.createTempFile(directory, "events", ""), events);
   }

@@ -215,6 +215,55 @@ class DebeziumRedeliveryTest extends DebeziumEventTest {
     assertRows(table, source);
   }
 
+  @Test
+  void acceptsANewEventInTheSecondOfAReappliedLateEvent() throws IOException {
+    Table table = createTable("after_late_event");
+    importEvents(
+        table, List.of(formatMySqlEvent('c', 1, 1000, 10), formatMySqlEvent('c', 3, 1000, 30)));
+    runImport(table, List.of(formatMySqlEvent('c', 2, 1000, 20)), "--reapply-events");
+    importEvents(
+        table, List.of(formatMySqlEvent('c', 4, 1000, 40), formatMySqlEvent('c', 5, 2000, 50)));
+    importEvents(table, List.of(formatMySqlEvent('c', 6, 3000, 60)));
+    assertRows(
+        table, IntStream.rangeClosed(1, 6).mapToObj("[%d, null, %<d0, null]"::formatted).toList());
+  }
+
+  /** The row is the before-image of a delete. Its weights are a double, without a schema. */
+  private static String formatDoubleEvent(char operation, int id, double weight, int lsn) {
+    return ("{'op':'%c','source':{'connector':'postgresql','ts_ms':%d,'txId':%2$d,'lsn':%2$d,"
+            + "'sequence':'[\\'%2$d\\',\\'%2$d\\']'},'%s':{'id':%d,'weights':%s}}")
+        .formatted(operation, lsn, operation == 'd' ? "before" : "after", id, weight)
+        .replace('\'', '"');
+  }
+
+  @Test
+  void acceptsAReplayOfAKeyChangeWithADoubleUnderTheFullIdentity() throws IOException {
+    List<String> events =
+        List.of(
+            formatDoubleEvent('c', 1, 1.5, 10),
+            formatDoubleEvent('d', 1, 1.5, 20),
+            formatDoubleEvent('c', 2, 1.5, 20),
+            formatDoubleEvent('c', 1, 2.5, 30));
+    Table table = createTable("replayed_double");
+    importEvents(table, events);
+    importEvents(table, events.subList(1, 4));
+    runImport(table, List.of(formatDoubleEvent('c', 3, 3.5, 25)), "--reapply-events");
+    assertRows(
+        table, List.of("[1, null, null, 2.5]", "[2, null, null, 1.5]", "[3, null, null, 3.5]"));
+  }
+
+  /** Without the full identity, both halves have the column's default, which is 1.5. */
+  @Test
+  void refusesALateKeyChangeWhoseDoubleCanBeADefault() throws IOException {
+    Table table = createTable("late_double");
+    importEvents(
+        table, List.of(formatDoubleEvent('c', 1, 2.5, 10), formatDoubleEvent('c', 3, 2.5, 30)));
+    List<String> keyChange =
+        List.of(formatDoubleEvent('d', 1, 1.5, 20), formatDoubleEvent('c', 2, 1.5, 20));
+    assertThatThrownBy(() -> importEvents(table, keyChange))
+        .hasMessageContainingAll("column=weights", "REPLICA IDENTITY FULL", "--decimal-mode");
+  }
+
   /** Event 1 updates key 1, and is late. Event 0 inserted that key. */
   private static DebeziumSource createSourceWithTwoPartitions() {
     DebeziumSource source = new DebeziumSource(true);

@@ -182,6 +182,51 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
     assertThat(table.describeTable().rowCount()).isEqualTo(4);
   }
 
+  /** Returns a snapshot of two source tables, with two of the keys from {@code firstId} each. */
+  private static List<String> listReadsOfTwoTables(int firstId) {
+    List<String> markers =
+        List.of("first", "last_in_data_collection", "first_in_data_collection", "last");
+    return IntStream.range(0, 4)
+        .mapToObj(index ->
+            "{'op':'r','source':{'table':'part%d','snapshot':'%s','lsn':%d},'after':{'id':%d}}"
+                .formatted(index / 2, markers.get(index), firstId, firstId + index)
+                .replace('\'', '"'))
+        .toList();
+  }
+
+  /** The second snapshot lacks key 0 and adds key 4. Each of its tables is one input. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void deletesKeysOnlyAfterEveryListedSourceTable(int startIndex) throws IOException {
+    Table table = createTable("listed_sources" + startIndex);
+    String[] options = {"--source-table=part1,part0", "--missing-keys=delete"};
+    runImport(table, listReadsOfTwoTables(0), options);
+    List<String> reads = listReadsOfTwoTables(1);
+
+    String notes = runImport(table, reads.subList(startIndex, startIndex + 2), options);
+    assertThat(table.describeTable().rowCount()).isEqualTo(startIndex == 0 ? 4 : 5);
+    assertThat(notes).contains("has deleted no key");
+
+    runImport(table, reads.subList(2 - startIndex, 4 - startIndex), options);
+    assertRows(table, IntStream.range(1, 5).mapToObj("[%d, null, null, null]"::formatted).toList());
+  }
+
+  /** The binlog has whole seconds, so the first update seems to precede the snapshot. */
+  @Test
+  void refusesASnapshotOfOneRowDespiteAChangeInItsSecond() throws IOException {
+    Table table = createTable("same_second");
+    importEvents(
+        table, List.of(formatMySqlEvent('c', 1, 1000, 10), formatMySqlEvent('c', 2, 1000, 20)));
+    List<String> events =
+        List.of(
+            formatMySqlEvent('r', 1, 5400, 100).replace("\"false\"", "\"first\""),
+            formatMySqlEvent('u', 1, 5000, 200),
+            formatMySqlEvent('u', 1, 9000, 300));
+    assertThatThrownBy(() -> importEvents(table, events))
+        .hasMessageContainingAll("line=3", "only one row", "--missing-keys keep");
+    assertThat(table.describeTable().rowCount()).isEqualTo(2);
+  }
+
   /** The import is interrupted after the first row of the snapshot, which is event 4. */
   @ParameterizedTest
   @ValueSource(strings = {"backup", "restore", "version3"})
@@ -205,7 +250,7 @@ class DebeziumSnapshotTest extends DebeziumEventTest {
               Objects.requireNonNull(writer.getSourcePosition())
                   .replaceFirst("\"version\":4,\"tableHash\":-?\\d+", "\"version\":3")
                   .replace("\"isPartial\":false,", "")
-                  .replace(",0]}", "]}")
+                  .replace(",0,null]}", "]}")
                   .replace("STARTED", "FIRST_ROW"));
         }
       }

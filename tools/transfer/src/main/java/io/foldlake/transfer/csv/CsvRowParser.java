@@ -3,6 +3,7 @@ package io.foldlake.transfer.csv;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.options.ImportOptions.Quote;
@@ -72,8 +73,8 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
           CsvReader.builder()
               .fieldSeparator(delimiter)
               .quoteCharacter(quote.character)
-              .allowExtraFields(true)
-              .allowMissingFields(true)
+              .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+              .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
               .trimWhitespacesAroundQuotes(isPadded)
               .maxBufferSize(2 * CsvSplitter.MAX_ROW_CHARACTERS)
               .build(parser, new UnclosedQuoteGuard(new CharArrayReader(text.characters())))) {

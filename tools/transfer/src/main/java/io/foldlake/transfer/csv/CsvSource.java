@@ -18,10 +18,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -108,7 +106,8 @@ public final class CsvSource implements TextSource {
       if (options.quote() == null && !best.hasQuotedName()) {
         CsvSource quoted = best;
         best.ambiguity =
-            new QuoteAmbiguity(best.delimiter, () -> quoted.readUnquoted(options, keyNames));
+            new QuoteAmbiguity(
+                best.delimiter, quoted::isRowLine, () -> quoted.readUnquoted(options, keyNames));
       }
       sources.remove(best);
       return best;
@@ -163,14 +162,49 @@ public final class CsvSource implements TextSource {
     return Pattern.compile("(^|[%c]) *\"".formatted(delimiter)).matcher(headerLine).find();
   }
 
+  /** Prose has commas and semicolons too, so with those delimiters a row needs an integer key. */
+  private boolean isRowLine(String line) {
+    List<String> fields = Arrays.asList(line.split(Pattern.quote(String.valueOf(delimiter)), -1));
+    return fieldCount > 1
+        && fields.size() == fieldCount
+        && (!QuoteAmbiguity.isQuotingUsual(delimiter)
+            || (keyFieldIndexes.length > 0 && isInteger(fields.get(keyFieldIndexes[0]).strip())));
+  }
+
+  private static boolean isInteger(@Nullable String text) {
+    return text != null && INTEGER.matcher(text).matches();
+  }
+
+  /** Reads the file again with quoting, up to the first key that is no integer. */
+  private boolean hasOnlyIntegerKeys(ImportOptions options, List<String> keyNames)
+      throws IOException {
+    try (CsvSource source = new CsvSource(options, delimiter, quote)) {
+      source.readHeader(keyNames, row -> row.headerLineNumber == headerLineNumber);
+      for (CsvSplitter.Text text;
+          (text = source.splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded)) != null; ) {
+        for (TextRecord record : source.parseRawRows(text, isPadded)) {
+          if (!isBlankRow(record) && !hasIntegerKey(record)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean hasIntegerKey(TextRecord record) {
+    return keyFieldIndexes[0] < record.getValueCount()
+        && isInteger(record.getValue(keyFieldIndexes[0]));
+  }
+
   /**
-   * Reads the file again without quoting. Where quoting is usual, a key that is no integer among
-   * integers is the continuation of a value.
+   * Reads the file again without quoting. Where quoting is usual and gives only integer keys, a
+   * line with another key is the continuation of a value.
    */
   private UnquotedReading readUnquoted(ImportOptions options, List<String> keyNames)
       throws IOException {
     BitSet unquotedFields = new BitSet();
-    Set<Boolean> keyKinds = new HashSet<>();
+    boolean checksKeys = QuoteAmbiguity.isQuotingUsual(delimiter) && keyFieldIndexes.length > 0;
     try (CsvSource source = new CsvSource(options, delimiter, Quote.NONE)) {
       if (!source.readHeader(keyNames, row -> row.headerLineNumber == headerLineNumber)) {
         return new UnquotedReading(false, unquotedFields);
@@ -181,12 +215,14 @@ public final class CsvSource implements TextSource {
           if (isBlankRow(record)) {
             continue;
           }
-          if (QuoteAmbiguity.isQuotingUsual(delimiter) && keyFieldIndexes.length > 0) {
-            String key = record.getValue(keyFieldIndexes[0]);
-            keyKinds.add(key != null && INTEGER.matcher(key).matches());
-          }
-          if (keyKinds.size() > 1 || !hasHeaderFields(record)) {
+          if (!hasHeaderFields(record)) {
             return new UnquotedReading(false, unquotedFields);
+          }
+          if (checksKeys && !hasIntegerKey(record)) {
+            if (hasOnlyIntegerKeys(options, keyNames)) {
+              return new UnquotedReading(false, unquotedFields);
+            }
+            checksKeys = false;
           }
           for (int index : fieldIndexes) {
             String value = unquotedFields.get(index) ? null : record.getValue(index);

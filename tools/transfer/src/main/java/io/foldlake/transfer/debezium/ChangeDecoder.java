@@ -178,6 +178,15 @@ final class ChangeDecoder {
         : change.values()[index];
   }
 
+  /** Returns the columns of the absent fields that are null, or the default in their schema. */
+  BitSet findEmptyColumns(DebeziumChange change) {
+    BitSet emptyColumns = new BitSet();
+    change.absentFields().stream()
+        .filter(field -> !hasValueWithoutSchema(change, field))
+        .forEach(field -> emptyColumns.set(findColumnIndex(field, change.event().lineNumber())));
+    return emptyColumns;
+  }
+
   private static JsonNode getImage(DebeziumChange change) {
     return change.isDelete() ? change.event().before() : change.event().after();
   }

@@ -33,7 +33,12 @@ public final class EventApplier {
   /** Bounds the memory of deleted rows, which can be far larger than their events. */
   private static final int DELETE_LOOKUP_KEY_COUNT = 512;
 
-  private record Delete(JsonNode lsn, long ambiguousColumnMask) {}
+  /**
+   * @param provisionalMask the bits of {@code ambiguousColumnMask} for values of the before-image
+   *     that differ from the stored row, if that can be a later row. {@link UnmatchedHalves}
+   *     refuses them unless the delete proves to be part of a replay
+   */
+  private record Delete(JsonNode lsn, long ambiguousColumnMask, long provisionalMask) {}
 
   /** {@code hash} is 0 unless the delete can be a repeated one. */
   private record RowSummary(long ambiguousColumnMask, long hash) {}
@@ -346,7 +351,7 @@ public final class EventApplier {
       if (change.kind() == Kind.INSERT && !event.isFromOtherDatabase()) {
         displaceStoredRow(change, delivery, isAtRecordedDelete || followsDelete(change));
       }
-      DebeziumChange resolved = resolveChange(change, delivery, canBeRepeated);
+      DebeziumChange resolved = resolveChange(change, delivery, arrival, canBeRepeated);
       if (event.operation() != 'u') {
         addHalf(change, storedRow, !isFirst && !arrival.isSeen() && !endsReplay);
       }
@@ -380,9 +385,11 @@ public final class EventApplier {
       unmatchedHalves.addHalf(
           change,
           unavailableValues.computeAbsentColumnMask(change),
+          0,
           canBeLate && storedRow == null);
     } else if (change.isDelete() && lastDelete != null) {
-      unmatchedHalves.addHalf(change, lastDelete.ambiguousColumnMask(), canBeLate);
+      unmatchedHalves.addHalf(
+          change, lastDelete.ambiguousColumnMask(), lastDelete.provisionalMask(), canBeLate);
     }
     if (replays.hasLateEvents()) {
       unmatchedHalves.checkHalves();
@@ -427,7 +434,9 @@ public final class EventApplier {
           change,
           isAtRecordedDelete
               ? ambiguousColumnMask
-              : followsDelete && lastDelete != null ? lastDelete.ambiguousColumnMask() : 0);
+              : followsDelete && lastDelete != null
+                  ? lastDelete.ambiguousColumnMask() & ~lastDelete.provisionalMask()
+                  : 0);
     } catch (FoldlakeException e) {
       if (followsDelete && event.operation() == 'c') {
         // The old key keeps the table's only copy of the value.
@@ -438,15 +447,22 @@ public final class EventApplier {
   }
 
   private void trackDelete(
-      DebeziumChange change, @Nullable String @Nullable [] deletedRow, Delivery delivery) {
+      DebeziumChange change,
+      @Nullable String @Nullable [] deletedRow,
+      Delivery delivery,
+      Arrival arrival) {
     if (change.isDelete()) {
       RowSummary summary = deletedRowsByKey.remove(change.key());
       long mask =
           deletedRow == null && summary != null
               ? summary.ambiguousColumnMask()
               : unavailableValues.computeAmbiguousColumnMask(change, deletedRow);
-      unavailableValues.checkDelete(change, mask);
-      lastDelete = new Delete(change.event().source().path("lsn"), mask);
+      long provisionalMask =
+          mask != 0 && arrival.kind() == ReplayTracker.Kind.EARLIER
+              ? mask & ~unavailableValues.computeEmptyColumnMask(change)
+              : 0;
+      unavailableValues.checkDelete(change, mask & ~provisionalMask);
+      lastDelete = new Delete(change.event().source().path("lsn"), mask, provisionalMask);
       ambiguousColumnMask = delivery == Delivery.REPEATED ? ambiguousColumnMask : mask;
     } else if (change.kind() != Kind.READ) {
       lastDelete = null;
@@ -475,7 +491,7 @@ public final class EventApplier {
 
   /** Returns the change to commit, or null if the stored row remains. */
   private @Nullable DebeziumChange resolveChange(
-      DebeziumChange change, Delivery delivery, boolean canBeRepeated) {
+      DebeziumChange change, Delivery delivery, Arrival arrival, boolean canBeRepeated) {
     @Nullable String[] storedRow = rowsByKey.get(change.key());
     DuplicateKeys duplicates = getDuplicateKeys(delivery);
     if (change.isDelete() && delivery.isFirstDelivery()) {
@@ -491,11 +507,11 @@ public final class EventApplier {
         order.setBarrier(new ReplayBarrier(order.getProgress(), false));
       }
       if (row != Target.STORED_ROW) {
-        trackDelete(change, null, delivery);
+        trackDelete(change, null, delivery, arrival);
         return null;
       }
     }
-    trackDelete(change, storedRow, delivery);
+    trackDelete(change, storedRow, delivery, arrival);
     if (change.kind() == Kind.UPDATE) {
       return unavailableValues.completeUpdate(change, storedRow, delivery);
     }

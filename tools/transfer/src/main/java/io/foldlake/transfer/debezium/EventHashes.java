@@ -21,8 +21,13 @@ final class EventHashes {
    *
    * @param maxOffset see {@link LogOffsets}; null if a position of version 1 or 2 lacks it
    * @param offsetResetMillis an applied event up to this time can have a greater offset
+   * @param formerMaxOffset the start of the greatest such offset; null if it is not known
    */
-  record Horizon(LogProgress progress, @Nullable String maxOffset, long offsetResetMillis) {}
+  record Horizon(
+      LogProgress progress,
+      @Nullable String maxOffset,
+      long offsetResetMillis,
+      @Nullable String formerMaxOffset) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Generation(long[] sortedHashes, Horizon end) {}

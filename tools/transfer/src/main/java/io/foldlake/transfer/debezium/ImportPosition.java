@@ -55,11 +55,14 @@ record ImportPosition(
       long rowHashDifference,
       boolean hasChangeAfterReads,
       @Nullable String maxOffset,
-      long offsetResetMillis) {}
+      long offsetResetMillis,
+      @Nullable String formerMaxOffset) {}
 
   History resolveHistory() {
     String maxOffset = progress.equals(LogProgress.START) ? "" : null;
-    return history != null ? history : new History(0, false, false, 0, 0, 0, false, maxOffset, 0);
+    return history != null
+        ? history
+        : new History(0, false, false, 0, 0, 0, false, maxOffset, 0, null);
   }
 
   /** Returns the position from which {@code --reapply-events} continues. */
@@ -85,7 +88,8 @@ record ImportPosition(
             0,
             stored.hasChangeAfterReads(),
             stored.maxOffset(),
-            stored.offsetResetMillis()));
+            stored.offsetResetMillis(),
+            stored.formerMaxOffset()));
   }
 
   /** Reads every version. Throws INVALID_ARGUMENT. */

@@ -8,6 +8,9 @@ final class LogOffsets {
   /** Bounds the size of the stored position. Debezium's connectors send shorter offsets. */
   static final int MAX_LENGTH = 64;
 
+  /** The length of a second stored offset. It holds all of MySQL's. */
+  static final int PREFIX_LENGTH = 28;
+
   /** The fields of MySQL, SQL Server, Db2, Oracle and PostgreSQL, most significant first. */
   private static final List<String> FIELD_NAMES =
       List.of(
@@ -24,6 +27,11 @@ final class LogOffsets {
           "lsn");
 
   private LogOffsets() {}
+
+  /** Returns the start of an encoded offset. A greater prefix implies a greater offset. */
+  static String truncateOffset(String offset) {
+    return offset.substring(0, Math.min(offset.length(), PREFIX_LENGTH));
+  }
 
   /** Returns the empty string for a row of a snapshot, and for an event without an offset. */
   static String encodeOffset(DebeziumEvent event) {

@@ -45,6 +45,7 @@ final class ReplayTracker {
   private long earlierEventCount;
   private @Nullable String maxOffset;
   private long offsetResetMillis;
+  private @Nullable String formerMaxOffset;
   private long lastEventHash;
   private long appliedEventHash;
   private long rowHashDifference;
@@ -69,6 +70,7 @@ final class ReplayTracker {
     this.reappliesEvents = reappliesEvents;
     maxOffset = start.maxOffset();
     offsetResetMillis = start.offsetResetMillis();
+    formerMaxOffset = start.formerMaxOffset();
     hashes = new EventHashes(this::getCurrentHorizon);
     lastEventHash = start.lastEventHash();
     rowHashDifference = start.rowHashDifference();
@@ -80,7 +82,7 @@ final class ReplayTracker {
   }
 
   private Horizon getCurrentHorizon() {
-    return new Horizon(order.getProgress(), maxOffset, offsetResetMillis);
+    return new Horizon(order.getProgress(), maxOffset, offsetResetMillis, formerMaxOffset);
   }
 
   /** Returns whether rows can differ from their values before the repeated events. */
@@ -180,8 +182,16 @@ final class ReplayTracker {
     return event.getTimeMillis() != 0
         && event.getTimeMillis() <= horizon.progress().maxTimeMillis()
         && (horizon.maxOffset() == null
-            || event.getTimeMillis() <= horizon.offsetResetMillis()
+            || canPrecedeOffsetReset(horizon, event)
             || LogOffsets.encodeOffset(event).compareTo(horizon.maxOffset()) <= 0);
+  }
+
+  private static boolean canPrecedeOffsetReset(Horizon horizon, DebeziumEvent event) {
+    return event.getTimeMillis() <= horizon.offsetResetMillis()
+        && (horizon.formerMaxOffset() == null
+            || LogOffsets.truncateOffset(LogOffsets.encodeOffset(event))
+                    .compareTo(horizon.formerMaxOffset())
+                <= 0);
   }
 
   /**
@@ -266,6 +276,9 @@ final class ReplayTracker {
     if (replacesOffset) {
       if (maxOffset != null && offset.compareTo(maxOffset) < 0) {
         offsetResetMillis = maxTimeMillis;
+        if (formerMaxOffset == null || maxOffset.compareTo(formerMaxOffset) > 0) {
+          formerMaxOffset = LogOffsets.truncateOffset(maxOffset);
+        }
       }
       maxOffset = offset;
     }
@@ -307,6 +320,7 @@ final class ReplayTracker {
         rowHashDifference,
         hasChangeAfterReads,
         maxOffset,
-        offsetResetMillis);
+        offsetResetMillis,
+        formerMaxOffset);
   }
 }

@@ -1,7 +1,9 @@
 package io.foldlake.transfer.debezium;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
@@ -10,6 +12,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.debezium.ImportPosition.ReplayBarrier;
 import io.foldlake.transfer.options.DebeziumOptions;
 import io.foldlake.transfer.options.DebeziumOptions.MissingKeyAction;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +39,45 @@ final class SnapshotTracker {
     FINISHED
   }
 
+  /** The listed source tables whose first and last rows have arrived, by index of sorted name. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record TableMasks(long firstRowMask, long lastRowMask) {}
+
   /**
    * @param id see {@link DebeziumEvent#hashLogPosition}
    * @param baseSnapshotId the table's snapshot before the first row
    * @param isPartial whether the changelog after {@code baseSnapshotId} can lack rows of the
    *     snapshot, or have rows of another writer, whatever the stage
    * @param barrier the events before the snapshot. Their replay would write keys that it lacks
+   * @param tables null without a list of source tables
    */
   @JsonIgnoreProperties("canBePartial")
   record State(
-      int id, Stage stage, long baseSnapshotId, boolean isPartial, @Nullable LogProgress barrier) {
+      int id,
+      Stage stage,
+      long baseSnapshotId,
+      boolean isPartial,
+      @Nullable LogProgress barrier,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableMasks tables) {
     static State createFinished(int id) {
-      return new State(id, Stage.FINISHED, 0, false, null);
+      return new State(id, Stage.FINISHED, 0, false, null, null);
     }
 
     State withStage(Stage newStage) {
-      return new State(id, newStage, baseSnapshotId, isPartial, barrier);
+      return new State(id, newStage, baseSnapshotId, isPartial, barrier, tables);
+    }
+
+    State withTables(TableMasks newTables) {
+      return new State(id, stage, baseSnapshotId, isPartial, barrier, newTables);
+    }
+
+    /** Returns a state that no row continues, so that it can only be replaced or refused. */
+    State markInterrupted() {
+      return new State(~id, Stage.NO_FIRST_ROW, baseSnapshotId, isPartial, barrier, null);
     }
 
     State markPartial(long newBaseSnapshotId) {
-      return new State(id, stage, newBaseSnapshotId, true, barrier);
+      return new State(id, stage, newBaseSnapshotId, true, barrier, tables);
     }
   }
 
@@ -144,7 +166,8 @@ final class SnapshotTracker {
         && state != null
         && state.stage() != Stage.NO_FIRST_ROW) {
       // This can be a replay, which no barrier skips. The snapshot then follows again.
-      state = null;
+      // It can also be a new event in the snapshot's second, and the next second ends the snapshot.
+      state = isUnfinished() ? state.markInterrupted() : null;
     }
   }
 
@@ -159,16 +182,39 @@ final class SnapshotTracker {
     if (current.stage() == Stage.FINISHED) {
       return;
     }
-    if (read.isLastReadOfTable() && current.stage() != Stage.NO_FIRST_ROW) {
+    if (options.sourceTables().size() > 1) {
+      advanceListedTable(current, read);
+    } else if (read.isLastReadOfTable() && current.stage() != Stage.NO_FIRST_ROW) {
       state = current.withStage(Stage.COMPLETE);
       hasAppliedLastRow = true;
-    } else if (read.isLastReadOfTable() && options.sourceTables().size() > 1) {
-      // The first row of the next source table must not count for this one.
-      state = current.markPartial(current.baseSnapshotId());
     } else if (read.isFirstSnapshotRead()) {
       state = current.withStage(Stage.STARTED);
       hasAppliedLastRow = false;
     }
+  }
+
+  /** The snapshot of a list is complete only with the last row of each of its tables. */
+  private void advanceListedTable(State current, DebeziumEvent read) {
+    if (!read.isFirstSnapshotRead() && !read.isLastReadOfTable()) {
+      return;
+    }
+    List<String> names = options.sourceTables().stream().distinct().sorted().toList();
+    long tableMask = 0;
+    for (int index = 0; index < Math.min(names.size(), Long.SIZE); index++) {
+      tableMask |= SourceTables.matchesName(read.sourceTable(), names.get(index)) ? 1L << index : 0;
+    }
+    TableMasks masks = Objects.requireNonNullElse(current.tables(), new TableMasks(0, 0));
+    boolean lacksFirstRow =
+        read.isLastReadOfTable() && (masks.firstRowMask() & tableMask) != tableMask;
+    masks =
+        read.isFirstSnapshotRead()
+            ? new TableMasks(masks.firstRowMask() | tableMask, masks.lastRowMask() & ~tableMask)
+            : new TableMasks(masks.firstRowMask(), masks.lastRowMask() | tableMask);
+    hasAppliedLastRow = Long.bitCount(masks.lastRowMask()) == names.size();
+    state =
+        (lacksFirstRow ? current.markPartial(current.baseSnapshotId()) : current)
+            .withTables(masks)
+            .withStage(hasAppliedLastRow ? Stage.COMPLETE : Stage.STARTED);
   }
 
   private State beginSnapshot(DebeziumEvent read) {
@@ -183,7 +229,8 @@ final class SnapshotTracker {
     if (description.rowCount() == 0 || (isAddedSource && options.missingKeyAction() == null)) {
       return State.createFinished(id);
     }
-    return new State(id, Stage.NO_FIRST_ROW, description.snapshotId(), false, order.getProgress());
+    return new State(
+        id, Stage.NO_FIRST_ROW, description.snapshotId(), false, order.getProgress(), null);
   }
 
   /**
@@ -245,7 +292,7 @@ final class SnapshotTracker {
             ? "repeat from that line with --missing-keys delete if the snapshot has no filter, is read from"
                 + " one partition and is of the table's only source, and otherwise with --missing-keys keep"
             : "its first or last row is absent or out of order, so import a whole snapshot from one"
-                + " partition, or repeat from that line with --missing-keys keep; if the source table has"
-                + " only one row, also delete the other keys");
+                + " partition, or repeat from that line with --missing-keys keep; if a source table has"
+                + " only one row or none, or over 64 are listed, also delete the other keys");
   }
 }

@@ -30,7 +30,7 @@ public final class SourceTables {
       bindName("", table, event);
     }
     for (String name : names) {
-      if (table.equals(name) || table.endsWith("." + name)) {
+      if (matchesName(table, name)) {
         bindName(name, table, event);
         isSelected = true;
       }
@@ -44,6 +44,10 @@ public final class SourceTables {
           event.lineNumber(), table, names);
     }
     return isSelected;
+  }
+
+  static boolean matchesName(String table, String name) {
+    return table.equals(name) || table.endsWith("." + name);
   }
 
   private void bindName(String name, String table, DebeziumEvent event) {

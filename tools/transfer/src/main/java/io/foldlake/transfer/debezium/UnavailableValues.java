@@ -73,6 +73,11 @@ final class UnavailableValues {
     return computeMask(decoder.findAmbiguousColumns(delete, oldRow));
   }
 
+  /** Returns a mask of the columns in which a delete's before-image has no value of its own. */
+  long computeEmptyColumnMask(DebeziumChange delete) {
+    return computeMask(decoder.findEmptyColumns(delete));
+  }
+
   /** Returns a mask of the columns that an insert can lack if it is half of a key change. */
   long computeAbsentColumnMask(DebeziumChange insert) {
     return computeMask(selectAbsentColumns(insert, -1));

@@ -31,7 +31,8 @@ final class UnconfirmedValues {
     KEY_CHANGE(
         "can be an unchanged TOAST value, which the event of a new key does not carry;"
             + " give the source table REPLICA IDENTITY FULL, and import a new snapshot of it"
-            + " from a new replication slot"),
+            + " from a new replication slot; for a number, repeat from that line with --decimal-mode"
+            + " precise or string instead, if that is the connector's decimal.handling.mode"),
     DUPLICATE_KEY(
         "can have two rows with one key in this transaction, and the remaining one is not known;"
             + " if the source's key is DEFERRABLE, import a new snapshot of the source table,"

@@ -13,6 +13,9 @@ final class UnmatchedHalves {
   private long deleteMask;
   private long insertMask;
 
+  /** The bits of {@link #deleteMask} that a complete replay withdraws. */
+  private long provisionalDeleteMask;
+
   /** For the first half that is late, unless it proves to be part of a replay in log order. */
   private @Nullable FoldlakeException pendingError;
 
@@ -30,8 +33,12 @@ final class UnmatchedHalves {
     return insertMask;
   }
 
-  /** Records the column mask of a delete or an insert. */
-  void addHalf(DebeziumChange change, long mask, boolean canBeLate) {
+  /**
+   * Records the column mask of a delete or an insert.
+   *
+   * @param provisionalMask the bits of a delete's {@code mask} that hold only if it is late
+   */
+  void addHalf(DebeziumChange change, long mask, long provisionalMask, boolean canBeLate) {
     long commonMask = mask & (change.isDelete() ? insertMask : deleteMask);
     if (canBeLate && commonMask != 0 && pendingError == null) {
       pendingError =
@@ -39,11 +46,14 @@ final class UnmatchedHalves {
               "line=%d column=%s can be an unchanged TOAST value of a key change whose other half was"
                   + " imported earlier; if the input ends inside a replay of one partition, continue with its next"
                   + " event; otherwise give the source table REPLICA IDENTITY FULL and import a new snapshot, or"
-                  + " repeat with --ambiguous-nulls store if its keys never change",
+                  + " repeat with --ambiguous-nulls store if its keys never change, or, for a number, with"
+                  + " --decimal-mode precise or string if that is the connector's decimal.handling.mode",
               change.event().lineNumber(),
               decoder.getColumnName(Long.numberOfTrailingZeros(commonMask)));
     }
     if (change.isDelete()) {
+      provisionalDeleteMask |= provisionalMask & ~deleteMask;
+      provisionalDeleteMask &= ~mask | provisionalMask;
       deleteMask |= mask;
     } else {
       insertMask |= mask;
@@ -53,6 +63,8 @@ final class UnmatchedHalves {
   /** Accepts the halves of a replay, in which each has followed or preceded its other half. */
   void acceptHalves() {
     pendingError = null;
+    deleteMask &= ~provisionalDeleteMask;
+    provisionalDeleteMask = 0;
   }
 
   /** Forgets all halves, at a new snapshot. */

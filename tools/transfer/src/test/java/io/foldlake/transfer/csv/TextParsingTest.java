@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextParsingTest {
   @TempDir Path directory;
@@ -301,6 +302,56 @@ class TextParsingTest {
         .containsExactly("a, b", "5\" disk", "", "d");
     assertThat(readCsvColumn("id\tnote\n1\t\"a\"\n2\t\"b\"\n")).containsExactly("a", "b");
     assertThat(readCsvColumn("\"id\"\tnote\n1\t\"a\n2\tb\"\n")).containsExactly("a\n2\tb");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void keepsEveryLineBreakOfAQuotedLastField(String lineEnding) throws IOException {
+    Random random = new Random(1);
+    List<Object> expectedValues = new ArrayList<>();
+    StringBuilder content = new StringBuilder("\"id\",value" + lineEnding);
+    for (int row = 0; row < 2000; row++) {
+      StringBuilder value = new StringBuilder();
+      random.ints(random.nextInt(5), 0, 5).forEach(index -> value.append("\r\na\",".charAt(index)));
+      expectedValues.add(value.isEmpty() ? null : value.toString());
+      String field = value.isEmpty() ? "" : '"' + value.toString().replace("\"", "\"\"") + '"';
+      content.append(row).append(',').append(field).append(lineEnding);
+    }
+    assertThat(readCsvColumn(content.toString())).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void keepsTheRowAfterAQuotedCarriageReturn() throws IOException {
+    assertThat(readCsvColumn("id,value\n1,\"a\rb\"\n2,\n3,\"c\r\"\n"))
+        .containsExactly("a\rb", null, "c\r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title\n1,\"Harbour\n2,Extended 12\"\n3X,Quay\n",
+        "id,title\n1,\"Harbour\n2,Low\n3X,Quay\n4,Tide\n5,Extended 12\"\n",
+        "id,title\n1,\"Harbour\n2,Low\n3,Quay, Cork\n4,Tide\n5,Extended 12\"\n",
+        "id\ttitle\nA\t\"Harbour\nB\tLow\nC\tQuay\tCork\nD\tTide\nE\tExtended 12\"\n"
+      })
+  void refusesQuotesAroundRowsDespiteAnIrregularLine(String content) {
+    assertThatThrownBy(() -> readCsvColumn(content))
+        .hasMessageContainingAll("line=2", "--quote double or none");
+  }
+
+  @Test
+  void readsQuotedProseWhoseLinesHaveOneComma() throws IOException {
+    String letter = "Dear Ann,\nyes, it came\nlate, but whole\nso, thanks\nBob";
+    assertThat(readCsvColumn("id,letter\nA,\"" + letter + "\"\n")).containsExactly(letter);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lines cannot be told from quoted prose",
+      withExceptions = AssertionError.class)
+  void refusesQuotesAroundRowsWithTextKeysAndAnExtraComma() {
+    String content = "id,title\nA,\"Harbour\nB,Low\nC,Quay, Cork\nD,Tide\nE,Extended 12\"\n";
+    assertThatThrownBy(() -> readCsvColumn(content)).hasMessageContaining("--quote");
   }
 
   @Test

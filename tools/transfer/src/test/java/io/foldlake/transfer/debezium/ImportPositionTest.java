@@ -29,7 +29,8 @@ class ImportPositionTest {
                 SnapshotTracker.Stage.NO_FIRST_ROW,
                 Long.MAX_VALUE,
                 false,
-                progress),
+                progress,
+                new SnapshotTracker.TableMasks(Long.MIN_VALUE, Long.MIN_VALUE)),
             new ImportPosition.History(
                 Long.MIN_VALUE,
                 false,
@@ -39,7 +40,8 @@ class ImportPositionTest {
                 Long.MIN_VALUE,
                 false,
                 "9".repeat(LogOffsets.MAX_LENGTH),
-                timeMillis));
+                timeMillis,
+                "9".repeat(LogOffsets.PREFIX_LENGTH)));
     assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(1024);
     assertThat(ImportPosition.parsePosition(position.formatPosition())).isEqualTo(position);
   }
