@@ -2,6 +2,8 @@ package io.foldlake.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +32,19 @@ class ScanMemoryTest {
   private TableEngine createEngine() {
     return new TableEngine(
         ModelTable.TABLE_ID, store, new TableMemory(1 << 20), new SeededScheduler(1));
+  }
+
+  private static BucketState commitRows(
+      TableEngine owner, TableDefinition definition, RowBatch rows) {
+    var base =
+        new TableEngine.PrepareBase(
+            definition, 1, 0, new TreeMap<>(Map.of(0, new BucketState(0, 0, 0, List.of()))));
+    var commit =
+        new TableEngine.CommitRows(new ChangeBatch(rows, new BitSet()), new int[rows.rowCount()]);
+    return owner
+        .finishPrepare(base, List.of(owner.prepareChunk(base, List.of(commit))))
+        .buckets()
+        .getFirst();
   }
 
   /** The file has 24 MB. A page of each of 200 columns takes 3.3 MB. */
@@ -52,16 +68,7 @@ class ScanMemoryTest {
             indexes.stream()
                 .<Column>map(_ -> new LongColumn(rowCount, random.longs(rowCount).toArray(), null))
                 .toList());
-    var base =
-        new TableEngine.PrepareBase(
-            definition, 1, 0, new TreeMap<>(Map.of(0, new BucketState(0, 0, 0, List.of()))));
-    var commit = new TableEngine.CommitRows(new ChangeBatch(rows, new BitSet()), new int[rowCount]);
-    TableEngine owner = createEngine();
-    BucketState bucket =
-        owner
-            .finishPrepare(base, List.of(owner.prepareChunk(base, List.of(commit))))
-            .buckets()
-            .getFirst();
+    BucketState bucket = commitRows(createEngine(), definition, rows);
 
     BucketScan scan = createEngine().scanBucket(definition, bucket, indexes, List.of());
     RowBatch firstBatch = scan.next();
@@ -74,5 +81,54 @@ class ScanMemoryTest {
     }
     assertThat(scannedCount).isEqualTo(rowCount);
     assertThat(store.readBytes.get()).isLessThan(25_000_000);
+  }
+
+  /** 600 adjacent rows of 60,000 have 6 MB, so a batch of 8,192 rows can have all of them. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "20001, false", "59400, false", "20001, true"})
+  void boundsBatchesAndReadsOfAdjacentLargeValues(int firstLargeRow, boolean isResident) {
+    int rowCount = 60_000;
+    int[] offsets = new int[rowCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      boolean isLarge = row >= firstLargeRow && row < firstLargeRow + 600;
+      offsets[row + 1] = offsets[row] + (isLarge ? 10_000 : 4);
+    }
+    byte[] data = Bytes.allocatePadded(offsets[rowCount]);
+    new SplittableRandom(1).nextBytes(data);
+    var values = new BytesColumn(rowCount, offsets, data, null);
+    var keys = new LongColumn(rowCount, LongStream.range(0, rowCount).toArray(), null);
+    List<ColumnDefinition> columns =
+        List.of(
+            new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
+            new ColumnDefinition(2, "payload", ColumnType.of(ColumnType.Kind.BINARY), false));
+    var definition =
+        new TableDefinition(
+            new TableSchema(columns, List.of(0)), 1, TableOptions.parseOptions(Map.of()));
+    var owner =
+        new TableEngine(
+            ModelTable.TABLE_ID, store, new TableMemory(1 << 30), new SeededScheduler(1));
+    BucketState bucket =
+        commitRows(owner, definition, new RowBatch(rowCount, List.of(keys, values)));
+
+    BucketScan scan =
+        (isResident ? owner : createEngine())
+            .scanBucket(definition, bucket, List.of(0, 1), List.of());
+    int nextRow = 0;
+    long maxBatchBytes = 0;
+    long maxReadBytes = 0;
+    while (scan.hasNext()) {
+      RowBatch batch = scan.next();
+      maxBatchBytes = Math.max(maxBatchBytes, batch.getSizeBytes());
+      maxReadBytes = Math.max(maxReadBytes, store.readBytes.getAndSet(0));
+      for (int row = 0; row < batch.rowCount(); row++, nextRow++) {
+        assertThat(((LongColumn) batch.columns().get(0)).values()[row]).isEqualTo(nextRow);
+        assertThat(((BytesColumn) batch.columns().get(1)).compareValue(row, values, nextRow))
+            .isZero();
+      }
+    }
+    assertThat(nextRow).isEqualTo(rowCount);
+    assertThat(maxBatchBytes).isLessThan(2 << 20);
+    // Twice the read-ahead of 2 MiB.
+    assertThat(maxReadBytes).isLessThan(4 << 20);
   }
 }

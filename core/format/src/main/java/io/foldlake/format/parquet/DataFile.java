@@ -10,6 +10,7 @@ import io.foldlake.format.RowEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 
 /**
  * An open data file. Rows are positions in the file. Columns are matched by field id, and one that
@@ -119,6 +120,21 @@ public final class DataFile {
   public int countReadAheadRows(List<ColumnDefinition> columns) {
     return RowReader.countReadAheadRows(
         store.directory, new Projection(store, columns).getStoredColumns());
+  }
+
+  /**
+   * Returns a function from {@code fromRow} and {@code toRow} to the approximate size of the pages
+   * of those rows in {@code columns}. It reads nothing, and counts no dictionaries.
+   */
+  public ToLongBiFunction<Integer, Integer> createSizeEstimator(List<ColumnDefinition> columns) {
+    List<ColumnLayout> layouts = new Projection(store, columns).getStoredColumns();
+    return (fromRow, toRow) -> {
+      long sizeBytes = 0;
+      for (ColumnLayout layout : layouts) {
+        sizeBytes += store.directory.estimatePageBytes(layout, fromRow, toRow);
+      }
+      return sizeBytes;
+    };
   }
 
   /** Returns the rows {@code rows[from, to)}, in that order; ascending rows are fastest. */

@@ -46,6 +46,24 @@ record FileDirectory(
     return getFenceBlock() - BloomFilter.getPartCount(bloomSizeBytes);
   }
 
+  /**
+   * Estimates the memory of the pages of the non-empty rows {@code [fromRow, toRow)}. A page counts
+   * in proportion to its rows in the range.
+   */
+  long estimatePageBytes(ColumnLayout column, int fromRow, int toRow) {
+    // Compressed pages are held decompressed.
+    return (column.isCompressed() ? 4L : 1L)
+        * (estimateOffset(column, toRow) - estimateOffset(column, fromRow));
+  }
+
+  private long estimateOffset(ColumnLayout column, int row) {
+    int block = column.getPageBlock(Math.min(row, rowCount - 1));
+    int firstRow = (block - column.firstPageBlock()) << column.pageShift();
+    long pageBytes = blockOffsets[block + 1] - blockOffsets[block];
+    return blockOffsets[block]
+        + pageBytes * (row - firstRow) / Math.min(1 << column.pageShift(), rowCount - firstRow);
+  }
+
   void writeDirectory(ByteWriter output) {
     int start = output.getLength();
     output.writeVarint(VERSION);

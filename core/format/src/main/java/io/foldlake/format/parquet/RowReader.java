@@ -10,6 +10,7 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.StringNumbering;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ public final class RowReader {
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 2 << 20);
 
   private static final int MIN_UNCACHED_ROW_COUNT = 2048;
+
+  /** The first and the last page of a range also have rows outside it. */
+  private static final int PARTIAL_PAGE_BYTES = 64 << 10;
 
   private final String fileName;
   private final FileDirectory directory;
@@ -190,24 +194,36 @@ public final class RowReader {
     if (readsTombstones) {
       columns.addAll(tombstoneProjection.getStoredColumns());
     }
-    long readAheadEnd =
-        (long) fromRow + Math.min(maxReadAheadRowCount, countReadAheadRows(directory, columns));
-    int plannedEnd = (int) Math.max(toRow, Math.min(endRow, readAheadEnd));
+    int readAheadRowCount = Math.min(maxReadAheadRowCount, countReadAheadRows(directory, columns));
+    int plannedEnd = (int) Math.max(toRow, Math.min(endRow, (long) fromRow + readAheadRowCount));
     for (ColumnLayout column : columns) {
-      column.addBlocks(fromRow, plannedEnd, indexes);
+      column.addBlocks(fromRow, limitPlannedEnd(column, plannedEnd, readAheadRowCount), indexes);
     }
+  }
+
+  /**
+   * Lowers {@code plannedEnd}, at most to the end of the current range, until the pages take at
+   * most twice the mean size of {@code readAheadRowCount} rows. Large values can be adjacent.
+   */
+  private int limitPlannedEnd(ColumnLayout column, int plannedEnd, int readAheadRowCount) {
+    int[] blockOffsets = directory.blockOffsets();
+    long columnBytes =
+        blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
+            - blockOffsets[column.firstPageBlock()];
+    long maxBytes = PARTIAL_PAGE_BYTES + 2 * columnBytes * readAheadRowCount / directory.rowCount();
+    int startOffset = blockOffsets[column.getPageBlock(fromRow)];
+    int end = plannedEnd;
+    while (end > toRow && blockOffsets[column.getPageBlock(end - 1) + 1] - startOffset > maxBytes) {
+      end = Math.max(toRow, (end - 1) & -(1 << column.pageShift()));
+    }
+    return end;
   }
 
   /** Returns the number of rows whose pages of {@code columns} fill the read-ahead size. */
   static int countReadAheadRows(FileDirectory directory, List<ColumnLayout> columns) {
-    int[] blockOffsets = directory.blockOffsets();
     long storedBytes = 1;
     for (ColumnLayout column : columns) {
-      // Compressed pages are held decompressed.
-      storedBytes +=
-          (column.isCompressed() ? 4L : 1L)
-              * (blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
-                  - blockOffsets[column.firstPageBlock()]);
+      storedBytes += directory.estimatePageBytes(column, 0, directory.rowCount());
     }
     return Math.clamp(
         (long) READ_AHEAD_BYTES * directory.rowCount() / storedBytes, 0, directory.rowCount());
@@ -272,6 +288,8 @@ public final class RowReader {
       fromIndexes = new int[pageCount];
       toIndexes = new int[pageCount];
     }
+    // A page of a longer, earlier range would keep the array of its read reachable.
+    Arrays.fill(pages, pageCount, pages.length, null);
     int pageRowCount = 1 << layout.pageShift();
     int valueCount = 0;
     for (int index = 0, pageRow = fromRow & -pageRowCount;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,14 @@ final class SliceScan {
   private final @Nullable RowReader[] readers;
   private final Iterator<RowRange> ranges;
   private final int[] selectedRows;
+  private final List<ColumnDefinition> readColumns;
+
+  /** Maps a range of the file's rows to its size. */
+  private final ToLongBiFunction<Integer, Integer> sizeEstimator;
+
+  /** Only a batch of rows well above the slice's mean size reaches it. */
+  private final long maxBatchBytes;
+
   private int readAheadRowCount = -1;
   private int nextRow;
   private int endRow;
@@ -75,6 +85,31 @@ final class SliceScan {
             [Math.min(
                 Math.min(slice.rowCount(), maxBatchRowCount),
                 store.getBatchRowCount(schema, slice))];
+    readColumns = BucketScan.listReadColumns(schema, columnIndexes, filters);
+    sizeEstimator =
+        file == null
+            ? createSizeEstimator(requireNonNull(resident).getRows(), columnIndexes)
+            : file.createSizeEstimator(readColumns);
+    long meanBatchBytes =
+        sizeEstimator.applyAsLong(slice.firstRow(), toRow)
+            * selectedRows.length
+            / Math.max(1, slice.rowCount());
+    maxBatchBytes = Math.max(store.getLimits().getBatchBytes() / 2, meanBatchBytes * 3 / 2);
+  }
+
+  /** Counts only columns of variable length without codes, since a batch copies their values. */
+  private static ToLongBiFunction<Integer, Integer> createSizeEstimator(
+      RowBatch rows, List<Integer> columnIndexes) {
+    return (fromRow, toRow) -> {
+      long sizeBytes = 0;
+      for (int columnIndex : columnIndexes) {
+        if (rows.columns().get(columnIndex) instanceof BytesColumn column
+            && column.codes() == null) {
+          sizeBytes += column.getSizeBytes(fromRow, toRow);
+        }
+      }
+      return sizeBytes;
+    };
   }
 
   /** Returns the next one or more rows, or null at the end. */
@@ -86,7 +121,7 @@ final class SliceScan {
         endRow = range.toRow() - slice.firstRow();
       }
       int from = nextRow;
-      nextRow = Math.min(endRow, from + selectedRows.length);
+      nextRow = limitBatchEnd(from, Math.min(endRow, from + selectedRows.length));
       RowBatch batch = readMatchingRows(from, nextRow, numberings);
       if (batch != null) {
         return batch;
@@ -94,6 +129,21 @@ final class SliceScan {
     }
     nextRow = endRow = slice.rowCount();
     return null;
+  }
+
+  /**
+   * Lowers {@code to} until the batch has one row or at most {@link #maxBatchBytes}. A shortened
+   * batch ends at a multiple of a power of two, as pages do, so it holds few large pages at once.
+   */
+  private int limitBatchEnd(int from, int to) {
+    int fromRow = slice.firstRow() + from;
+    int toRow = slice.firstRow() + to;
+    for (int alignment = Integer.highestOneBit(to - from);
+        alignment > 0 && sizeEstimator.applyAsLong(fromRow, toRow) > maxBatchBytes;
+        alignment /= 2) {
+      toRow = Math.min(toRow, (fromRow & -alignment) + alignment);
+    }
+    return toRow - slice.firstRow();
   }
 
   /** Returns the number of stored rows after the last batch. */
@@ -207,9 +257,7 @@ final class SliceScan {
   /** The readers of all columns share one read-ahead size. */
   private int getReadAheadRowCount() {
     if (readAheadRowCount < 0) {
-      readAheadRowCount =
-          requireNonNull(file)
-              .countReadAheadRows(BucketScan.listReadColumns(schema, columnIndexes, filters));
+      readAheadRowCount = requireNonNull(file).countReadAheadRows(readColumns);
     }
     return readAheadRowCount;
   }
