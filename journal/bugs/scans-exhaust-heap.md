@@ -15,3 +15,23 @@ The cursors of SQL scans reserve the same estimate instead of a constant 4 MiB. 
 
 **Tests.** `ScanMemoryTest`, `MemoryBudgetTest`. A first test with 30 scans on a real `768m` node also passed on 0.2.0, whose check of the real heap refused enough of them, and was dropped.
 The reproducer's 15 scans all finish, in 8 s on four cores.
+
+## Large values that are adjacent in key order
+
+**Found by** independent testing of the fix above; 0.2.0 has it too. Sixty scans of one bucket each ended a `2g` node in 8 of 17 clusters. The table had 180 MB, and in each commit 2,000 consecutive keys of 400,000 had values of 10 KB.
+
+**Cause.** A batch and the read-ahead were both a number of rows, from the mean row size. One batch then had all 5 MB of a slice's large rows, and the reader held their pages too, on a reservation of under 4 MB.
+The heap dump of one exit (1 of 4 clusters) had 91 byte arrays of 4.5 to 5.5 MB, 435 MB in all.
+
+**Fix.** `SliceScan` shortens a batch above both 1 MiB and 1.5 times the slice's mean batch. The sizes come from the page offsets in the file's directory, or from the value offsets of a file in memory, so they cost no read.
+`RowReader` ends a column's read-ahead at twice its mean size, for merges too, and drops its references to the pages of an earlier range.
+
+**Not chosen.** Ending batches only at whole pages: the writer also sizes pages by the mean, so one page had 2.5 MB. Measuring a batch after decoding it is exact, but decodes twice, and the pages are held by then.
+
+**Remaining.** The reservation is still an estimate. A scan holds a whole page, however large. A compressed page counts as four times its stored size, and dictionary codes as their stored size, so repetitive values still make large batches.
+With the large values all equal, of 10 KB or of 700 bytes (32,000 keys), the node survived in two clusters each; in one of them 18 scans got `BACKPRESSURE`.
+
+**Cost.** A table of 750,000 rows with values of 10 to 300 bytes has the same 97 batches. Its median scan took 379, 303 and 317 ms before, and 348, 336 and 378 ms after, alternately on busy cores, which rules out only a large regression.
+
+**Tests.** `ScanMemoryTest.boundsBatchesAndReadsOfAdjacentLargeValues`, whose four cases had batches of 6 MB without the fix. The reproducer's 60 scans all finished in 12 of 12 clusters.
+One cluster each, sampled by class histograms during the scans: the live heap rose by at most 316 MiB before, and by 55 MiB after.
