@@ -59,7 +59,7 @@ record FileDirectory(
   private long estimateOffset(ColumnLayout column, int row) {
     int block = column.getPageBlock(Math.min(row, rowCount - 1));
     int firstRow = (block - column.firstPageBlock()) << column.pageShift();
-    long pageBytes = blockOffsets[block + 1] - blockOffsets[block];
+    long pageBytes = (long) blockOffsets[block + 1] - blockOffsets[block];
     return blockOffsets[block]
         + pageBytes * (row - firstRow) / Math.min(1 << column.pageShift(), rowCount - firstRow);
   }

@@ -208,7 +208,7 @@ public final class RowReader {
   private int limitPlannedEnd(ColumnLayout column, int plannedEnd, int readAheadRowCount) {
     int[] blockOffsets = directory.blockOffsets();
     long columnBytes =
-        blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
+        (long) blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
             - blockOffsets[column.firstPageBlock()];
     long maxBytes = PARTIAL_PAGE_BYTES + 2 * columnBytes * readAheadRowCount / directory.rowCount();
     int startOffset = blockOffsets[column.getPageBlock(fromRow)];
