@@ -12,3 +12,15 @@
 | Scan p50, ms | 352; 162; 187 | 220; 266; 246 |
 
 The ranges overlap for every figure. Three runs cannot tell whether scans are slower.
+
+`foldlake bench --profile reads --rows 6000000 --duration 8 --warmup 6 --memory 4g`, with four phases, in the same way. All six runs were verified, and the ranges overlap for every figure.
+
+| For each CPU-second | 4dd66c49 | f6e530ec |
+|---|---|---|
+| Changes | 126,732; 135,723; 141,460 | 105,043; 139,117; 142,237 |
+| Keys of single lookups | 6,623; 8,714; 9,430 | 8,593; 9,603; 8,711 |
+| Keys of batched lookups | 216,529; 260,303; 268,255 | 231,594; 288,459; 320,068 |
+| Rows of full scans, millions | 3.34; 3.95; 3.16 | 3.73; 3.75; 3.07 |
+| Rows of narrow scans, millions | 15.4; 16.2; 15.5 | 15.5; 16.3; 16.1 |
+
+Not measured: `rehearsal`, and the later bound on a scan's batches (2b042c54).
