@@ -50,7 +50,30 @@ Rejected after reading Flink's source, without being built:
 A savepoint of 0.2.0 has no descriptions, so it cannot show that two statements into one table were exchanged; restore it once unchanged. A program that gives such a savepoint and
 `allowNonRestoredState` only to its `StreamGraph`, and not to the configuration, starts without state. Operators that lead only to other connectors' sinks keep Flink's positional ids.
 
+## Found by independent testing of the fix
+
+**Reordered statements exchanged their in-flight rows (fixed).** Two aggregates shared a source, and were restored in the other order from an unaligned checkpoint: 401 rows gave a sum of 491 and a
+count of 311. Flink stores in-flight rows by the index of a task's output, which follows the order of the statements. The uids all matched, and `checkInFlightRows` looked only at removed operators.
+0.2.0 refused this restore. Each writer now stores a hash of the job's ordered sinks, operators and row types, and refuses another one if the checkpoint has in-flight rows. If the checkpoint's path
+is unknown, it refuses if the stored job had unaligned checkpoints enabled; that branch has no test. Partitioners are not in the hash, so that a rescale is no edit. The cost: almost every edit needs
+a savepoint under backpressure. A sink of another connector counts only by its index, and is not seen if the plan has it after the last Foldlake sink.
+
+**An added statement missed the earlier rows of another connector's source (fixed).** Its table began at id 21, also under 0.2.0. `emitsEarlierRows` was false for every source but a Foldlake scan.
+It is now false only for a Foldlake scan that starts with changes. The cost: a statement that needs only the later rows of such a source must declare a second table or stream too.
+
+These regressions against 0.2.0 are open. No fix was attempted, for lack of time.
+
+| Case | Cause | Proposed fix |
+|---|---|---|
+| An unchanged job of 0.2.0 with another connector's sink fails under `ignore-unclaimed-state`. The message and the manual now name the option | `PositionCheck` then compares planned ids, which are inexact beside other sinks | Accept if no state is unclaimed, which a writer cannot see yet |
+| After a source's consumer was changed, a new statement with the former consumer gives `Hash collision on user-specified ID` | The edited source keeps its former id through `UidSuffix` | Salt a uid whose hash is the stored id of another |
+| Edited filters of two sources of one table give `Cannot map checkpoint/savepoint state` | `matchEditedSources` matches one source | Match sources by the tables that they write |
+| A savepoint of 0.1.0 or 0.2.0 that is set only on the `StreamGraph`, with `allowNonRestoredState`, starts without state and without an error | Neither the planner nor a task sees that path | None known |
+
+`FlinkStatementUpgradeTest.planWithoutSavepoint` began to set `foldlake.positional-operator-ids`, so its tests no longer covered the last case with the default.
+`refusesWriterWithoutStateIfThePathIsUnknownByDefault` does, and is expected to fail.
+
 ## Tests
 
 `FlinkJobEditTest` generates jobs, removes, adds and reorders their statements with lagging sources, and compares each table with batch mode. `FlinkWriterStateTest` has the single cases, and
-`FlinkReleaseSavepointTest` three savepoints that 0.2.0 wrote.
+`FlinkReleaseSavepointTest` three savepoints that 0.2.0 wrote. `FlinkUnalignedRestoreTest` restores in-flight rows.

@@ -15,6 +15,12 @@ takes it from the restored checkpoint, so that two jobs from a savepoint of 0.2.
 
 Its id includes a hash of the job's sinks, since the two parts of a job that is split must both continue. So two jobs from one state that share only some sinks can still both fail.
 
+## Still open
+
+Independent testing of the fix showed that case with an ordinary edit: the second job has one more statement. `openRegister` starts a new register for it, each job wins one sink, both fail, and
+no checkpoint restores (2 of 2 runs). No rows are wrong, but the tables must be rebuilt. The proposed fix keeps the stored register and its table while a job has all of its sinks, which needs the
+sinks in the state. It was not attempted, for lack of time. `FlinkKnownIssueTest.continuesOneOfTwoJobsIfOneHasAnAddedStatement` is expected to fail.
+
 ## Cost
 
 In a job with several sinks, each checkpoint with rows takes one more read in each subtask, and one more commit without rows. That commit goes to the register's table, whichever table has the rows.

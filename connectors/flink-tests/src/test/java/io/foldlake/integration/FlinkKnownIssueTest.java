@@ -63,6 +63,57 @@ class FlinkKnownIssueTest extends StoppedJobFixture {
     }
   }
 
+  /** A stop snapshot keeps each job from reading the new row of one source. */
+  @Test
+  @ExpectedToFail(
+      value = "STOP-40: a job with other sinks has its own register, so each job wins one sink",
+      withExceptions = AssertionError.class)
+  void continuesOneOfTwoJobsIfOneHasAnAddedStatement() throws Exception {
+    List<String> names = List.of(sourceName + "_0", sourceName + "_1", sourceName + "_2");
+    for (String name : names) {
+      tables.executeSql("CREATE TABLE " + name + " (id INT PRIMARY KEY NOT ENFORCED)");
+      tables.executeSql("CREATE TABLE " + name + "_copy (id INT PRIMARY KEY NOT ENFORCED)");
+      cluster.commitRows(name, List.of(1));
+    }
+    String stop = " /*+ OPTIONS('scan.stop-snapshot-id' = '1', 'scan.consumer' = 'job') */";
+    String follow = " /*+ OPTIONS('scan.consumer' = 'job') */";
+    JobClient original = startCopies(names, follow, follow);
+    cluster.awaitConsumer(original, names.get(0), "job");
+    cluster.awaitConsumer(original, names.get(1), "job");
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(original));
+    JobClient first = startCopies(names, follow, stop);
+    JobClient second = startCopies(names, stop, follow, follow);
+    try {
+      FlinkTestCluster.waitUntil(second, () -> cluster.areTasksRunning(second));
+      cluster.commitRows(names.get(0), List.of(2));
+      ProcessCluster.waitUntil(() -> hasEnded(first) || countCopiedRows(names.get(0)) == 2);
+      cluster.commitRows(names.get(1), List.of(2));
+      ProcessCluster.waitUntil(() -> hasEnded(second) || countCopiedRows(names.get(1)) == 2);
+      assertThat(countCopiedRows(names.get(0)) + countCopiedRows(names.get(1))).isEqualTo(3);
+    } finally {
+      for (JobClient job : List.of(first, second)) {
+        job.cancel().exceptionally(alreadyEnded -> null).join();
+      }
+    }
+  }
+
+  private JobClient startCopies(List<String> names, String... hints) {
+    var statements = tables.createStatementSet();
+    for (int index = 0; index < hints.length; index++) {
+      statements.addInsertSql(
+          "INSERT INTO %1$s_copy SELECT * FROM %1$s%2$s".formatted(names.get(index), hints[index]));
+    }
+    return statements.execute().getJobClient().orElseThrow();
+  }
+
+  private static boolean hasEnded(JobClient job) {
+    return job.getJobStatus().join().isGloballyTerminalState();
+  }
+
+  private int countCopiedRows(String name) {
+    return cluster.scanRows(name + "_copy").size();
+  }
+
   @Test
   @ExpectedToFail(
       value = "OTHER-10: a widened column changes the plan and its state",

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores savepoints of earlier connectors; see docs/formats/flink-state.md. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -128,6 +129,10 @@ class FlinkStatementUpgradeTest {
   /** Plans the job as a client does that cannot read the savepoint. */
   private StreamGraph planWithoutSavepoint(String insert) {
     tables.getConfig().set("foldlake.positional-operator-ids", "true");
+    return planWithSavepointOnGraph(insert);
+  }
+
+  private StreamGraph planWithSavepointOnGraph(String insert) {
     var streams = (StreamTableEnvironmentImpl) tables;
     streams.createStatementSet().addInsertSql(insert).attachAsDataStream();
     StreamGraph graph = streams.execEnv().getStreamGraph();
@@ -201,6 +206,16 @@ class FlinkStatementUpgradeTest {
     assertThatThrownBy(() -> runGraph(graph))
         .hasStackTraceContaining("Set execution.state-recovery.path");
     assertThat(cluster.scanRows(TARGET_TABLE)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With uids, no operator gets state, and no sink can detect the restore",
+      withExceptions = AssertionError.class)
+  void refusesWriterWithoutStateIfThePathIsUnknownByDefault() throws Exception {
+    StreamGraph graph = planWithSavepointOnGraph(COPY);
+    installSavepointWithUncommittedRow("copy");
+    assertThatThrownBy(() -> runGraph(graph));
   }
 
   @Test

@@ -317,6 +317,26 @@ class FlinkWriterStateTest extends StoppedJobFixture {
   }
 
   @Test
+  void refusesAddedStatementThatSharesSourceOfAnotherConnector() throws Exception {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE events (id INT NOT NULL, weight INT) WITH ('connector' = 'datagen',"
+            + " 'rows-per-second' = '10', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1',"
+            + " 'fields.id.end' = '10000')");
+    tables.executeSql("CREATE TEMPORARY TABLE other_events LIKE events");
+    String addedName = sourceName + "_added";
+    tables.executeSql("CREATE TABLE " + addedName + " (id INT PRIMARY KEY NOT ENFORCED)");
+    String copy = "INSERT INTO " + sinkName + " SELECT * FROM events";
+    String added = "INSERT INTO " + addedName + " SELECT id FROM ";
+    runJob(formatStatementSet(insert, copy), () -> !cluster.scanRows(sinkName).isEmpty());
+    cluster.commitRows(sourceName, List.of(2, 20));
+    assertThatThrownBy(() -> runJob(formatStatementSet(insert, copy, added + "events")))
+        .hasStackTraceContaining("would miss the earlier rows");
+    runJob(
+        formatStatementSet(insert, copy, added + "other_events"),
+        () -> cluster.scanRows(addedName).contains(List.<Object>of(1)));
+  }
+
+  @Test
   void restoresWithAddedStatement() throws Exception {
     runJob(insert);
     cluster.commitRows(sourceName, List.of(2, 20));

@@ -50,7 +50,7 @@ abstract class StoppedJobFixture {
     stopJob(job);
   }
 
-  private JobClient startJob(String insert) throws InterruptedException {
+  final JobClient startJob(String insert) throws InterruptedException {
     tables.dropTemporaryTable("consumed");
     tables.executeSql(
         "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);

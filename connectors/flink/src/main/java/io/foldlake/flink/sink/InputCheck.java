@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.execution.Environment;
@@ -29,10 +30,22 @@ record InputCheck(
     List<Input> inputs,
     Map<String, String> columnEntries,
     Set<String> operatorIds,
+    Layout layout,
     @Nullable PositionCheck positionCheck)
     implements Serializable {
   static final String STATE_NAME = "input-v1";
   private static final String INPUTS_KEY = "inputs";
+  private static final String LAYOUT_KEY = "layout";
+  private static final String UNALIGNED_KEY = "unaligned";
+
+  /**
+   * Flink stores in-flight rows by the index of a task's input or output, which follows the order
+   * of the statements. So only a job with the same edges and row types can continue them.
+   *
+   * @param hash of the job's sinks in their order, each with its {@link OperatorUids#getLayout}
+   * @param formerHash the hash before an edit of a source's filters, consumer or column names
+   */
+  record Layout(String hash, String formerHash) implements Serializable {}
 
   /**
    * A stateful operator from which only stateless ones lead to a writer.
@@ -52,6 +65,10 @@ record InputCheck(
   /** Returns what the writer stores for the next restore. */
   Map<String, String> encodeEntries(Environment environment, boolean isChained) {
     Map<String, String> entries = new HashMap<>();
+    entries.put(LAYOUT_KEY, layout.hash());
+    entries.put(
+        UNALIGNED_KEY,
+        environment.getJobConfiguration().get(CheckpointingOptions.ENABLE_UNALIGNED).toString());
     if (positionCheck != null && positionCheck.keepsIds()) {
       entries.put(PositionCheck.CHAIN_KEY, getChainId(environment, isChained) + "/");
       entries.put(PositionCheck.HASH_KEY, positionCheck.hash());
@@ -92,9 +109,38 @@ record InputCheck(
           ("The operators before the sink of table=%s have other ids than in the restored"
                   + " checkpoint, so Flink cannot give them their state. Up to the connector 0.2.0,"
                   + " an id was a position: restore the unchanged job once before you edit it, and"
-                  + " set %s=true only if its client cannot read the checkpoint")
-              .formatted(tableName, StateAssignment.POSITIONAL_IDS.key()));
+                  + " set %s=true only if its client cannot read the checkpoint. If the job has a"
+                  + " sink of another connector, restore it without %s")
+              .formatted(
+                  tableName,
+                  StateAssignment.POSITIONAL_IDS.key(),
+                  StateRecoveryOptions.SAVEPOINT_IGNORE_UNCLAIMED_STATE.key()));
     }
+    checkLayout(stored, checkpoint);
+  }
+
+  private void checkLayout(Map<String, String> stored, @Nullable StoredCheckpoint checkpoint) {
+    String storedHash = stored.getOrDefault(LAYOUT_KEY, layout.hash());
+    if (storedHash.equals(layout.hash()) || storedHash.equals(layout.formerHash())) {
+      return;
+    }
+    if (checkpoint == null
+        ? Boolean.parseBoolean(stored.get(UNALIGNED_KEY))
+        : checkpoint.states().stream().anyMatch(InputCheck::hasInFlightRows)) {
+      throw new UnrecoverableException(
+          ("The statements of the job that writes table=%s, their order or their column types"
+                  + " differ from those of the restored checkpoint. That can be unaligned, and Flink"
+                  + " would give its in-flight rows to other operators. Restore the unchanged job,"
+                  + " stop it with a savepoint, and set %s to that for the edited job")
+              .formatted(tableName, StateRecoveryOptions.SAVEPOINT_PATH.key()));
+    }
+  }
+
+  private static boolean hasInFlightRows(OperatorState state) {
+    return state.getStates().stream()
+        .anyMatch(subtask ->
+            subtask.getInputChannelState().hasState()
+                || subtask.getResultSubpartitionState().hasState());
   }
 
   /**
@@ -133,7 +179,8 @@ record InputCheck(
       throw new UnrecoverableException(
           ("A new statement into table=%s shares a source or a stateful operator with the restored"
                   + " checkpoint, so it would miss the earlier rows. Give each of its sources a new"
-                  + " scan.consumer, or set scan.mode=changes if it needs only later changes")
+                  + " scan.consumer, or set scan.mode=changes if it needs only later changes. For a"
+                  + " source of another connector, declare a second table or stream")
               .formatted(tableName));
     }
     checkpoint.states().forEach(this::checkInFlightRows);
@@ -143,10 +190,7 @@ record InputCheck(
   private void checkInFlightRows(OperatorState state) {
     if (state.getOperatorUid().orElse("").startsWith(OperatorUids.PREFIX)
         && !operatorIds.contains(state.getOperatorID().toHexString())
-        && state.getStates().stream()
-            .anyMatch(subtask ->
-                subtask.getInputChannelState().hasState()
-                    || subtask.getResultSubpartitionState().hasState())) {
+        && hasInFlightRows(state)) {
       throw new UnrecoverableException(
           ("The restored checkpoint is unaligned, and has in-flight rows of operator=%s, which the"
                   + " job no longer has. Restore the unchanged job, and edit it after a savepoint")

@@ -116,10 +116,11 @@ final class OperatorIdentity {
 
   /**
    * Returns whether a reader that joins this stateful operator later misses a part of its result.
+   * The start position of another connector's source is unknown, so that counts too.
    */
   static boolean emitsEarlierRows(PlanNode node) {
     return !node.getInputs().isEmpty()
-        || node.findScan().filter(ScanIdentity::startsWithScan).isPresent();
+        || node.findScan().map(ScanIdentity::startsWithScan).orElse(true);
   }
 
   /** Returns {@code node} and the operators before it, if they are stateful. */

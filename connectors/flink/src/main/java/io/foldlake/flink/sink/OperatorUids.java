@@ -13,6 +13,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.LogicalType;
 
 /**
  * Derives the uids of the operators before a job's sinks from what they compute: a source's from
@@ -26,8 +28,9 @@ final class OperatorUids {
   /**
    * @param identity what the operators after it depend on
    * @param key its uid without the index among equal operators, or empty if it is no operator
+   * @param layout see {@link #getLayout}
    */
-  private record Entry(String identity, String key, String uid) {}
+  private record Entry(String identity, String key, String uid, String layout) {}
 
   private final Function<PlanNode, String> sourceKeyFunction;
   private final UnaryOperator<String> sourceUidMapping;
@@ -95,15 +98,36 @@ final class OperatorUids {
               : PREFIX + hash;
       uid = sourceUidMapping.apply(key + "/" + keys.add(key, 1));
     }
+    List<String> inputLayouts = node.getInputs().stream().map(this::getLayout).toList();
+    // Whether an edge has a partitioner can depend on the parallelism.
+    String layout =
+        inputLayouts.size() == 1 && !(step instanceof PhysicalTransformation)
+            ? inputLayouts.get(0)
+            : hashParts(hash, uid, listColumnTypes(step), inputLayouts);
     if (OperatorIdentity.isStateless(node)) {
-      return new Entry(OperatorIdentity.keepsColumnValues(node) ? inputs.get(0) : hash, key, uid);
+      return new Entry(
+          OperatorIdentity.keepsColumnValues(node) ? inputs.get(0) : hash, key, uid, layout);
     }
     if (key.isEmpty()) {
       String ownId = step.getUid() == null ? step.getUserProvidedNodeHash() : step.getUid();
       return new Entry(
-          hashParts(String.valueOf(ownId), hash, OperatorIdentity.getConsumer(node)), key, uid);
+          hashParts(String.valueOf(ownId), hash, OperatorIdentity.getConsumer(node)),
+          key,
+          uid,
+          layout);
     }
-    return new Entry(uid, key, uid);
+    return new Entry(uid, key, uid, layout);
+  }
+
+  private static List<String> listColumnTypes(Transformation<?> step) {
+    return step.getOutputType() instanceof InternalTypeInfo<?> type
+        ? type.toLogicalType().getChildren().stream().map(LogicalType::asSummaryString).toList()
+        : List.of();
+  }
+
+  /** Returns a hash of all operators up to {@code node}, their input order and their row types. */
+  String getLayout(PlanNode node) {
+    return getEntry(node).layout();
   }
 
   private String formatColumns(PlanNode node) {

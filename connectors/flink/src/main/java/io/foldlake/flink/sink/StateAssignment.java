@@ -38,6 +38,7 @@ final class StateAssignment {
   record Sink(String tableId, PlanNode input, Transformation<?> writer, Transformation<?> end) {}
 
   private final List<Sink> sinks;
+  private final List<Integer> otherSinkIndexes;
   private final List<OperatorState> states;
   private final Map<String, OperatorState> statesByUid = new HashMap<>();
   private final List<PlanNode> operators;
@@ -54,14 +55,15 @@ final class StateAssignment {
 
   /**
    * @param checkpoint null if the job has none, or if the client cannot read it
-   * @param hasOtherSinks whether the plan so far has a sink of another connector
+   * @param otherSinkIndexes of other connectors' sinks among all sinks of the plan so far
    */
   StateAssignment(
       List<Sink> sinks,
       StreamExecutionEnvironment environment,
       @Nullable StoredCheckpoint checkpoint,
-      boolean hasOtherSinks) {
+      List<Integer> otherSinkIndexes) {
     this.sinks = sinks;
+    this.otherSinkIndexes = otherSinkIndexes;
     states = checkpoint == null ? List.of() : checkpoint.states();
     for (OperatorState state : states) {
       state.getOperatorUid().ifPresent(uid -> statesByUid.put(UidSuffix.removeSuffix(uid), state));
@@ -100,7 +102,7 @@ final class StateAssignment {
             : null;
     keepsPositionalIds =
         positionalGraph != null
-            && (isRequested || hasOtherSinks || hasUnmatchedState(positionalGraph));
+            && (isRequested || !otherSinkIndexes.isEmpty() || hasUnmatchedState(positionalGraph));
   }
 
   private List<PlanNode> listInputs() {
@@ -236,7 +238,14 @@ final class StateAssignment {
         inputs,
         ColumnRenames.encodeEntries(sink.input()),
         operators.stream().map(this::getFormerId).collect(toSet()),
+        new InputCheck.Layout(hashLayout(uids), hashLayout(formerUids)),
         positionalGraph == null ? null : createPositionCheck(sink, positionalGraph));
+  }
+
+  private String hashLayout(OperatorUids operatorUids) {
+    return OperatorUids.hashParts(
+        sinks.stream().map(sink -> sink.tableId() + operatorUids.getLayout(sink.input())).toList(),
+        otherSinkIndexes);
   }
 
   private PositionCheck createPositionCheck(Sink sink, PositionalGraph graph) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.dag.Transformation;
@@ -232,17 +233,22 @@ final class StatementSink {
   /** Sets what depends on all sinks of the job, given that this one is its last. */
   private void updateJobSettings(List<StatementSink> sinks) {
     StreamExecutionEnvironment environment = input.getExecutionEnvironment();
-    boolean hasOtherSinks =
+    List<Transformation<?>> allSinks =
         listTransformations(environment)
             .filter(step ->
                 step instanceof SinkTransformation || step instanceof LegacySinkTransformation)
-            .anyMatch(step -> findOwner(step).isEmpty());
+            .toList();
+    List<Integer> otherSinkIndexes =
+        IntStream.range(0, allSinks.size())
+            .filter(index -> findOwner(allSinks.get(index)).isEmpty())
+            .boxed()
+            .toList();
     var assignment =
         new StateAssignment(
             sinks.stream().map(sink -> requireNonNull(sink.operators)).toList(),
             environment,
             checkpoint,
-            hasOtherSinks);
+            otherSinkIndexes);
     assignment.setUids();
     JobRegister.Settings registerSettings = sinks.size() > 1 ? createRegisterSettings(sinks) : null;
     for (StatementSink sink : sinks) {
