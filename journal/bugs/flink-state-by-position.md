@@ -71,7 +71,7 @@ These regressions against 0.2.0 are open. No fix was attempted, for lack of time
 | A savepoint of 0.1.0 or 0.2.0 that is set only on the `StreamGraph`, with `allowNonRestoredState`, starts without state and without an error | Neither the planner nor a task sees that path | None known |
 
 `FlinkStatementUpgradeTest.planWithoutSavepoint` began to set `foldlake.positional-operator-ids`, so its tests no longer covered the last case with the default.
-`refusesWriterWithoutStateIfThePathIsUnknownByDefault` does, and is expected to fail.
+`refusesWriterWithoutStateIfThePathIsUnknownByDefault` does, and is expected to fail, like the tests of the second and third case in `FlinkKnownIssueTest`.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.foldlake.client.TableChange;
 import io.foldlake.flink.UnrecoverableException;
@@ -95,6 +96,45 @@ class FlinkKnownIssueTest extends StoppedJobFixture {
         job.cancel().exceptionally(alreadyEnded -> null).join();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edited source keeps its former id, which the added source gets too",
+      withExceptions = AssertionError.class)
+  void restoresAddedStatementWithFormerConsumer() throws Exception {
+    String addedName = sourceName + "_added";
+    tables.executeSql(
+        "CREATE TABLE " + addedName + " (id INT PRIMARY KEY NOT ENFORCED, weight BIGINT)");
+    String copy =
+        "INSERT INTO %s SELECT * FROM " + sourceName + " /*+ OPTIONS('scan.consumer' = '%s') */";
+    JobClient job =
+        tables.executeSql(copy.formatted(sinkName, "former")).getJobClient().orElseThrow();
+    cluster.awaitConsumer(job, sourceName, "former");
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+    runJob(copy.formatted(sinkName, "job"));
+    cluster.commitRows(sourceName, List.of(2, 20));
+    String statements =
+        "EXECUTE STATEMENT SET BEGIN %s; %s; END"
+            .formatted(copy.formatted(sinkName, "job"), copy.formatted(addedName, "former"));
+    assertThatCode(() -> runJob(statements)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only one edited source of a table is matched with its state",
+      withExceptions = AssertionError.class)
+  void restoresEditedFiltersOfTwoSourcesOfOneTable() throws Exception {
+    String otherName = sourceName + "_other";
+    tables.executeSql(
+        "CREATE TABLE " + otherName + " (id INT PRIMARY KEY NOT ENFORCED, weight BIGINT)");
+    String statements =
+        "EXECUTE STATEMENT SET BEGIN INSERT INTO %1$s SELECT * FROM consumed WHERE weight > %3$d;"
+            + " INSERT INTO %2$s SELECT * FROM consumed WHERE id > %3$d; END";
+    runJob(statements.formatted(sinkName, otherName, 0));
+    cluster.commitRows(sourceName, List.of(2, 20));
+    assertThatCode(() -> runJob(statements.formatted(sinkName, otherName, 1)))
+        .doesNotThrowAnyException();
   }
 
   private JobClient startCopies(List<String> names, String... hints) {
