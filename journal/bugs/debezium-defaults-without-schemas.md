@@ -28,3 +28,6 @@ Ignoring the values of a repeated delete, as proposed, is not safe: a late key c
 behind a snapshot, or after late events, and one that is split over two imports leaves the mask set. Those cases follow from the code, and were not run.
 
 **Tests.** `DebeziumRedeliveryTest.acceptsAReplayOfAKeyChangeWithADoubleUnderTheFullIdentity` and `refusesALateKeyChangeWhoseDoubleCanBeADefault`.
+
+**Open**, from a tester of 854018c6, without a test. A late key change stores a double's default with exit code 0 if the old key was inserted again with an equal row: the rows return to their hashes, so
+`UnmatchedHalves.acceptHalves` takes the delete for a replay and withdraws its mask. The fix left to try withdraws it only for a delete that is known to have been applied.

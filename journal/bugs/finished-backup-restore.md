@@ -32,3 +32,5 @@ One more writer in the restored table, and one more listing of its writers.
 
 `test_repeated_restore_keeps_a_changed_ttl`, `test_repeated_restore_succeeds_after_rows_have_expired` and
 `test_restore_fails_if_a_writer_has_started_meanwhile` in `python/tests/test_backups.py`.
+
+**Open**, from a tester of 9e676015. A restore that is killed between its tag and its TTL fails in each later run, until the operator sets the TTL. A marker before the tag would tell it from a restore by 0.2.0.

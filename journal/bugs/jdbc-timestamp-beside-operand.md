@@ -25,3 +25,7 @@ Behind other operators, such as `EXCEPT`, and in lambdas, structs and maps, an i
 A comparison with one plain column of instants now costs the additional binding too, since that column can be an alias. It was not timed.
 The tests are `JdbcTimesTest.keepsTheMeaningOfATimestampAcrossOperators`, `refusesATimestampBesideADerivedColumnOfUndeterminedKind` and `returnsATimestampThatMeetsOnlyConstantsOfOneKind`.
 Two conditions that `checkExactBound` expected to be refused, a scalar subquery and `= ANY([?, ...])`, must now give the right row.
+
+**Open**, from a tester of 93ed7374, without a test. In Berlin time, `lag(coalesce(local_time, now())) OVER (ORDER BY local_time)` compared with a parameter counts 13 rows for 11; so do ordered aggregates, `generate_series` and a recursive term.
+`TimestampOperands.passesValue` needs the sort and partition keys to have the result's kind, and `findSources` otherwise forgets the converted column. The fix left to try marks the result as local if an operand `isConvertedColumn`.
+`(instant, id) >= (coalesce(?, now()), 0)`, an `ALL` subquery and a struct field are refused as ambiguous, although 0.2.0 answered them.

@@ -46,3 +46,7 @@ A tester of that fix found three more cases, each of which 0.2.0 has too.
 
 The second costs a `SCHEMA_CHANGED` for a commit that was read at its base, before the reuse, and was converted correctly. The server cannot tell it from the other, and the job's next base would be refused anyway.
 `test_refuses_a_base_whose_names_differ_whoever_has_read_it` expected that conversion, which is now tested with a rename that reuses no name.
+
+The first check of widened floats in Java requested the schema before a writer's first commit, which failed `InterruptTest` and `TableWriterTest`. It now does so only for a float that was read as a double.
+
+**Open**, from a tester of 0cb00175, without a test. A conditional Java update of a row from another `Table` rounds the doubles of a column that was widened after the writing `Table` was opened.

@@ -38,3 +38,5 @@ A third is open: a long read keeps no changelog, so a query of `at_snapshot(N)` 
 `TableRecordTest.renewsAPinBeyondConsumerMaxLagOnlyOnItsFirstDay`, `keepsAPinnedSnapshotBelowTheFloorThroughARestore` and `endsThePinsOfANameWithItsLastToken`.
 `test_pinned_snapshot_is_scanned_by_buckets` and `FlinkBatchTest.releasesItsPinAfterTheQuery` asserted that a pin stops the snapshot floor, and now assert that of the changelog floor.
 `ReadPinScenarioTest.pinsANewReadAfterTheLeaseOfAnOpenOneHasEnded` failed for the same reason, and now asserts that exactly the read's snapshot is kept, with its rows.
+
+**Open**, from a tester of 20defbe1, without a test. A long scan still cannot resume if its connection closes after the gateway has queued the last batch, or if the application takes over 30 s for the batches that it has received.

@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -67,7 +68,7 @@ final class ReadColumns {
    */
   synchronized @Nullable FoldlakeException findMismatch(
       List<Field> written,
-      Schema writerSchema,
+      Supplier<Schema> writerSchema,
       Map<String, Integer> fieldIds,
       long firstGeneration) {
     for (Field field : written) {
@@ -75,7 +76,8 @@ final class ReadColumns {
       if (hasPrecision(field, FloatingPointPrecision.SINGLE)
           && doubleGenerations.getOrDefault(field.getName(), Long.MIN_VALUE) >= firstGeneration
           && fieldIds.containsKey(field.getName())
-          && hasPrecision(writerSchema.findField(field.getName()), FloatingPointPrecision.SINGLE)) {
+          && hasPrecision(
+              writerSchema.get().findField(field.getName()), FloatingPointPrecision.SINGLE)) {
         return new FoldlakeException(
             ErrorCode.SCHEMA_CHANGED,
             "column=%s was read as type=double, but is written as type=float; call refreshSchema, open a new writer and read the rows again"

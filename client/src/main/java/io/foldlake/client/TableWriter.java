@@ -225,7 +225,7 @@ public final class TableWriter implements AutoCloseable {
         table
             .getReadColumns()
             .findMismatch(
-                schema.getFields(), table.getSchema(), fieldIds, table.getSchemaGeneration());
+                schema.getFields(), table::getSchema, fieldIds, table.getSchemaGeneration());
     if (mismatch != null && !table.isRepetition(writerId, pipeline.getNextSequence())) {
       throw mismatch;
     }
